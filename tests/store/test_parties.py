@@ -69,6 +69,19 @@ def test_a_party_that_is_too_large_leaves_nothing_and_its_members_go_alone(group
     assert (group.do("get", b"c"), group.do("add")) == (b"", b"1")
 
 
+def test_a_node_that_is_recovering_has_its_parked_write_done_through_another(group):
+    leader, follower, _ = group.roles()
+    group.world.internet.block([leader.name], [follower.name])
+    follower.power_off()
+    follower.start()
+    group.world.run_until(lambda: follower.program)
+    follower.program.store.let_share("heavy", lambda _: True)
+    group.world.run_for(1)
+    assert group.replica(follower).is_unfit and group.replica(follower).leader is None
+    writes = [group.begin(follower, "heavy", b"owner") for _ in range(2)]
+    assert sorted(write.result() for write in writes) == [b"1", b"2"]
+
+
 def test_a_heavy_member_runs_once_in_a_turn_of_its_own(group):
     follower = group.roles()[1]
     heavy, light = group.begin(follower, "heavy", b"owner"), group.begin(follower, "add")

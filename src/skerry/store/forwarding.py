@@ -20,9 +20,9 @@ from skerry.runtime.charges import ticket
 from skerry.runtime.errands import Errand, errand
 from skerry.runtime.errors import OutcomeUnknown, PackedError, SkerryError
 from skerry.runtime.release import V0_9
-from skerry.store.interface import LocalReplica
 from skerry.store.outcomes import Outcome, TimedOutcome
 from skerry.store.parties import PARTY, Apart, Member, id_apart
+from skerry.store.replica import Replica
 from skerry.store.requests import FORWARD, WriteRequest
 from skerry.store.transactions import PACE_S, UNPACED_BURST
 from skerry.store.waiting import TIMER_STEP_S, fail
@@ -76,7 +76,7 @@ class Gatherer:
     def __init__(
         self,
         runtime: Runtime,
-        replica: LocalReplica,
+        replica: Replica,
         rules: dict[str, Callable[[bytes], bool]],
         send: Callable[[bytes, float], Awaitable[Sent]],
     ) -> None:
@@ -111,8 +111,8 @@ class Gatherer:
 
     def _close(self) -> None:
         alone, self._gathered = self._gathered, []
-        # A leader of 0.8.0 knows no parties.
-        if len(alone) > 1 and self._replica.format >= V0_9:
+        # A leader of 0.8.0 knows no parties. An unfit replica could not follow a parked member.
+        if len(alone) > 1 and self._replica.format >= V0_9 and not self._replica.is_unfit:
             alone = self._send_parties(alone)
         for _, _, answer in alone:
             if not answer.done():
