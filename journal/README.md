@@ -191,6 +191,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [Memory that a node shares with its workers](design/commons.md)
 - [Prepared writes](design/prepared-writes.md)
 - [Parties: a burst as one write](design/parties.md)
+- [Cheaper commits, and what stops them](design/cheaper-commits.md)
 - [Reflexes: a link confirms reads](design/reflexes.md)
 - [The audit entry after the reply](design/audit-after-the-reply.md)
 - [Warm workers](design/warm-workers.md)

@@ -41,8 +41,17 @@ on 32 cores, so trust only the ratios. Medians are in ms, from 100 lone launches
 | **Two turns** | 3.69 | 10.8 | 22.5 |
 | The floor: the same hops and syncs, with no logic | 1.30 | 1.9 | 3.1 |
 
-Without batches and [prepared writes](prepared-writes.md), `benchmarks.lives --per-s 800` gives 783 and 812 µs of the leader a life, where 0.8.0 gives
-612 and 637. That includes the hosts' archives, which came in the same hour. It is the price of having less at twenty times the hottest site's rate.
+A steady stream gains little. This is `benchmarks.lives --per-s 800`, three runs each, side by side:
+
+| | The leader's µs for a life | Launch p99, ms |
+|---|---|---|
+| With batches and [prepared writes](prepared-writes.md) | 632, 634, 653 | 12.7, 12.7, 12.8 |
+| With batches alone | 821, 841, 844 | 16.0, 17.3, 16.7 |
+| With parties in their place, late audit entries, and only touched feeds told | 798, 805, 819 | 13.9, 13.8, 14.3 |
+| With the hosts' archives and [shorter commits](cheaper-commits.md) too | 828, 854, 870 | 13.8, 15.2, 14.7 |
+
+So **a leader is full about a quarter sooner than in 0.8.0.** That is the price of removing prepared writes, and it is paid only far above the hottest site's 70
+launches a second. Ten minutes at 800 a second on real processes have not been run again.
 
 ## What stands in the way
 
@@ -65,5 +74,6 @@ The floor's whole burst takes less than the transactions alone, and those have n
 ## Wrong guesses
 
 - We expected the shared entry and id to give most of the prototype's gain. They gave under half of it.
+- Pacing commits only after 64 of them, not 16, had helped the prototype. Here it showed no gain in 40 bursts, spread over 0, 3 or 20 ms.
 - The counted burst formed no party at first, as the simulator ran each request to its end before reading the next. It now reads the requests of one
   instant in one turn, as a real loop does. So its counts before and after that change cannot be compared.

@@ -1,0 +1,49 @@
+# Cheaper commits
+
+A link's framing is in C, a commit tells only the feeds that it touched, and its other steps are shorter. The targets for a lone life, 42,000 bytecodes and
+50 wake-ups at a site's three nodes, are **not met**. Its four commits, each on three disks, stand in the way.
+
+## The problem
+
+Replication and the threads that write files were half of what a life had gained since 0.6.0. It is four commits: the launch, its report, the delete and its report.
+
+## Each change by itself
+
+These are a lone life's bytecodes. The simulator has no TLS, so the link's were counted on real processes.
+
+| Change | Bytecodes |
+|---|---|
+| A commit tells only the feeds that it touched, in place of looking at all of them | −4,600 |
+| A link frames, reads and writes in C (`pump.c`) | −4,100 |
+| A query is planned once for each shape, and its rows are decoded with no Python loop | about −1,700 |
+| An append that continues the log skips the checks for one that does not, and the like | about −1,300 |
+| No [prepared writes](prepared-writes.md) | −400 |
+| [The audit entry follows the reply](audit-after-the-reply.md) | −600, and 4.8 of the simulator's wake-ups |
+| A write waits for a [party](parties.md), and a follower is answered before the entry is applied | about +700 |
+| [Reflexes](reflexes.md) | +400, and −430 for each status read |
+
+Answering a follower first gained 3 to 4% of a lone launch in a prototype. We did not time it again by itself.
+
+A prototype also remembered each resolved flavor and image. The dearest part of resolving was a search of flavors by name, which only a 404 needs. So a launch now reads
+both straight from a level copy, and nothing is remembered that could go stale. That was not timed by itself either.
+
+## What stands in the way
+
+**Wake-ups.** A life has twelve syncs. On this machine's disk a synced write sleeps three times in the kernel, however it is made:
+
+| Two runs of 300 writes of 900 bytes | Median, µs | CPU, µs | Sleeps |
+|---|---|---|---|
+| `O_DSYNC`, as the log does | 282, 331 | 85, 90 | 3 |
+| `O_DIRECT` too | 287, 335 | 91, 96 | 3 |
+| A write, and then `fdatasync` | 277, 332 | 86, 91 | 3 |
+
+With the thread's own wake-up that is 48, and the loops' to hear of them are 12 more, before any message. Submitting from the loop would hide the sleeps in the kernel's threads,
+but a hung disk could then stop the loop.
+
+**Bytecodes.** About half of what is left is Raft, the log and their messages, and no function but `Replica._advance` has over 4%. Tuning got a tenth of that.
+
+Both need fewer commits, or Raft's steady state in C. We see two ways to fewer:
+
+- **Let a boot's report wait 100 ms for a client's commit, not 10.** At 7 launches and 7 deletes a second, three in four would then share one, by estimate. A server would show
+  as `ACTIVE` about 50 ms later. It would not help a lone life.
+- **Commit reports on a majority only.** That breaks what lets a site resume with a dead machine, so it was not tried.
