@@ -412,6 +412,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [An inventory's 931.513 GB became 931513 GB](decimal-size-read-as-thousands.md)
 - [An old operator's directory could found a group twice](group-founded-twice.md)
 - [An outdated limit passed for a current one](old-limit-passed-for-current.md)
+- [An upgraded site heard no region of 0.8.0](upgraded-site-heard-no-old-region.md)
 - [An upgrade broke the moves of guests whose flavor has no disk](upgrade-breaks-zero-disk-revert.md)
 - [An upgrade cut short the wait before a fence](upgrade-cut-short-the-wait-before-a-fence.md)
 - [An upload became active with only a part of its file](upload-shorter-than-stated.md)

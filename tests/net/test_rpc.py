@@ -8,7 +8,14 @@ from skerry.net.channel import PATIENCE_S, PROBE_TIMEOUT_S, SET_ASIDE_FOR_S
 from skerry.net.group_call import NEXT_ROUND_S
 from skerry.net.rpc import Method, Rpc, any_node
 from skerry.net.topology import Group, Identity, Member, Topology
-from skerry.runtime.errors import Elsewhere, Invalid, OutcomeUnknown, Overloaded, Unavailable
+from skerry.runtime.errors import (
+    OTHER_VERSION,
+    Elsewhere,
+    Invalid,
+    OutcomeUnknown,
+    Overloaded,
+    Unavailable,
+)
 
 WORK = Method("work", float, str, may_shed=True)
 UPKEEP = Method("upkeep", None, None)
@@ -258,3 +265,14 @@ def test_an_unknown_method_or_a_malformed_request_gets_an_error_reply(group):
         group.caller.run(rpc.call("b/3", Method("newer", int, str), 0, 1))
     with pytest.raises(Invalid, match="Expected `float`"):
         group.caller.run(rpc.call("b/3", WORK, "text", 1))
+
+
+@pytest.mark.parametrize("paused", [None, *SERVERS])
+def test_a_call_with_an_older_way_ends_at_the_first_member_that_lacks_it(group, paused):
+    if paused:
+        group.nodes[paused].pause()
+    newer = Method("newer", int, str, has_older_way=True)
+    call = group.caller.begin(group.caller.program.call_group("b", newer, 0, 12, 0.1))
+    with pytest.raises(Unavailable, match=OTHER_VERSION):
+        call.result()
+    assert call.ended_at - call.began_at < PATIENCE_S + 0.3

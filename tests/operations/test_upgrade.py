@@ -3,7 +3,9 @@
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from importlib import metadata
+from itertools import product
 
 import pytest
 
@@ -14,6 +16,7 @@ from tests.operations import last_release
 
 SITES = [f"site-{number:03}" for number in range(1, 5)]
 CORES = 24
+FLAVORS = "/compute/v2.1/flavors"
 # Old sites and an old region are left for later.
 SOME_FIRST = ((SITES[0], SITES[2]), ("region-01",))
 
@@ -101,3 +104,21 @@ def test_a_node_that_missed_the_upgrade_is_shut_out_until_a_restart_takes_it_alo
     desk.run("restart")
     assert set(desk.versions().values()) == {metadata.version("skerry")}
     eventually(lambda: desk.attempt("doctor").returncode == 0)
+
+
+@pytest.mark.parametrize("version", last_release.COMMITS)
+def test_every_site_hears_every_region_while_they_run_different_releases(desk):
+    admin = desk.fleet.admin
+
+    def hears_all(node, flavor):
+        reply = admin.at(desk.fleet.api(node)).get(FLAVORS).expect(200)
+        is_listed = flavor in {each["name"] for each in reply.json["flavors"]}
+        return is_listed and "Skerry-Unavailable-Regions" not in reply.headers
+
+    desk.install_present()
+    for groups in SOME_FIRST:
+        desk.run("restart", *groups)
+        flavor = {"name": f"after-{groups[0]}", "vcpus": 1, "ram": 128, "disk": 1}
+        admin.send("POST", FLAVORS, {"flavor": flavor}).expect(200)
+        for site, number in product(SITES, (1, 2, 3)):
+            eventually(partial(hears_all, f"{site}/node-{number}", flavor["name"]))

@@ -72,7 +72,9 @@ class Answer(msgspec.Struct, frozen=True, array_like=True):
 
 
 # None if the base is not known.
-BEAT = Method[Question, Answer | None]("directory.beat", Question, Answer | None)
+BEAT = Method[Question, Answer | None](
+    "directory.beat", Question, Answer | None, has_older_way=True
+)
 
 Cursors = dict[int, Cursor]
 

@@ -39,7 +39,7 @@ class _Told(msgspec.Struct, frozen=True, array_like=True):
 
 
 # It takes the version that the asker has, and is held until there is another.
-_STAMPS = Method[int | None, _Told]("directory.stamps", int | None, _Told)
+_STAMPS = Method[int | None, _Told]("directory.stamps", int | None, _Told, has_older_way=True)
 
 
 def moment_of(asked_at: float, held_s: float, ago_s: float) -> float:

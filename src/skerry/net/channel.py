@@ -65,6 +65,8 @@ class Method(Generic[Request, Reply]):
     A call that `is_bulk` keeps off the link that carries everything else, if there is another.
     One that `may_detour` goes to a member of the same group through a third, if the store says so.
     One that `is_page` only reads, and its answer may be held back or refused to spare a full link.
+    A group call of one that `has_older_way` ends with OTHER_VERSION at the first member that lacks
+    it. Any other waits for a member that has it.
     """
 
     def __init__(
@@ -76,9 +78,10 @@ class Method(Generic[Request, Reply]):
         is_bulk: bool = False,
         may_detour: bool = False,
         is_page: bool = False,
+        has_older_way: bool = False,
     ) -> None:
         self.name, self.may_shed, self.is_bulk = name, may_shed, is_bulk
-        self.may_detour, self.is_page = may_detour, is_page
+        self.may_detour, self.is_page, self.has_older_way = may_detour, is_page, has_older_way
         self.decode_request: Callable[[Any], Request] = msgspec.msgpack.Decoder(request).decode
         self.decode_reply: Callable[[Any], Reply] = msgspec.msgpack.Decoder(reply).decode
 

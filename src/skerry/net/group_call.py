@@ -86,6 +86,8 @@ class GroupCall(Generic[Reply]):
                         self._note_success(call)
                         return call.target, reply
                     except (OutcomeUnknown, Unavailable, Overloaded) as error:
+                        if call.method.has_older_way and _is_unknown(call, error):
+                            raise Unavailable(f"{call.target} lacks it: {OTHER_VERSION}.") from None
                         self._note_failure(call, error)
                     except Refused as error:
                         if has_effects and self._may_have_landed():
@@ -226,6 +228,11 @@ class GroupCall(Generic[Reply]):
             return failure
         details = {name: value for name, value in failure.details.items() if name != "hint"}
         return Unavailable(f"{group} is unavailable: {failure}", **details)
+
+
+def _is_unknown(call: Call[Any], error: SkerryError) -> bool:
+    """Every release refuses a method that it lacks in these words."""
+    return f"does not serve {call.method.name!r}" in error.message
 
 
 async def _first_done(calls: list[Call[Any]], timeout_s: float) -> None:

@@ -67,14 +67,14 @@ class Read(Question):
 
 class Call(Question):
     member: str
-    # Its name, and whether it may be shed.
-    method: tuple[str, bool]
+    # Its name, `may_shed` and `has_older_way`.
+    method: tuple[str, bool, bool]
     request: Raw
 
 
 class CallGroup(Question):
     group: str
-    method: tuple[str, bool]
+    method: tuple[str, bool, bool]
     request: Raw
     hedge_after_s: float | None
     members: list[str] | None

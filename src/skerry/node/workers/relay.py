@@ -125,7 +125,7 @@ class RelayedRpc(Rpc):
         timeout_s: float,
         deadline: float = math.inf,
     ) -> Reply:
-        details = member, (method.name, method.may_shed), Raw(encode(request))
+        details = member, _outline(method), Raw(encode(request))
         asked = self._ask(messages.Call, timeout_s, OutcomeUnknown, *details, deadline=deadline)
         return method.decode_reply(_value_of(await asked))
 
@@ -141,7 +141,7 @@ class RelayedRpc(Rpc):
     ) -> Reply:
         details = (
             group,
-            (method.name, method.may_shed),
+            _outline(method),
             Raw(encode(request)),
             hedge_after_s,
             members,
@@ -149,3 +149,7 @@ class RelayedRpc(Rpc):
         )
         asked = self._ask(messages.CallGroup, timeout_s, OutcomeUnknown, *details)
         return method.decode_reply(_value_of(await asked))
+
+
+def _outline(method: Method[Request, Reply]) -> tuple[str, bool, bool]:
+    return method.name, method.may_shed, method.has_older_way

@@ -203,5 +203,5 @@ def condition_of(node: SiteNode) -> messages.Condition:
 
 
 @lru_cache
-def _unread(name: str, may_shed: bool) -> Method[msgspec.Raw, msgspec.Raw]:
-    return Method(name, msgspec.Raw, msgspec.Raw, may_shed)
+def _unread(name: str, may_shed: bool, has_older_way: bool) -> Method[msgspec.Raw, msgspec.Raw]:
+    return Method(name, msgspec.Raw, msgspec.Raw, may_shed, has_older_way=has_older_way)
