@@ -38,6 +38,7 @@ KINDS = {
     "uneven": ("shock=0.2", "cpu=2 slow=0.25 also_slow=centre"),
     "filled": ("", "fill_is_free=false rest_s=2"),
     "full": ("has_room=false spare=0.003", ""),
+    "over": ("has_room=false spare=0.001 growth=0.3", ""),
 }
 ANSWERS_S = 8.0
 

@@ -138,7 +138,7 @@ class Turn(Hand):
             is_resuming = self._tend_line()
             if self.owes_report or self._is_report_due():
                 if self.supplier:
-                    buying.tell_depot(self)
+                    buying.tend_stock(self)
                 else:
                     self._report()
             if not (self.own_mail or has_woken_centre) and (centre := self._centre()):
@@ -261,8 +261,10 @@ class Turn(Hand):
     def _be_counted(self, centre: str, count: Count, relayed: Relayed | None = None) -> None:
         purse, line = self.purse, self.memory.line
         short, idle = line.sort_out(purse.rights.idle) if line else ([], purse.rights.idle)
-        # A site that gathers rights itself must not lose them to its depot.
         is_reading = count.reach is Reach.READING
+        if is_reading and centre == self.supplier and self.memory.customer:
+            self.memory.customer.hear_from_depot(count.incarnation, self.step.now)
+        # A site that gathers rights itself must not lose them to its depot.
         may_recall = not is_reading or (self.speaker if line else self.supplier)
         if count.recall and centre != self.site.name and may_recall:
             recall = Ask(centre, count.incarnation, count.recall, ticket=count.census)

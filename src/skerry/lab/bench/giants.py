@@ -37,6 +37,8 @@ class Giant:
     """The share of launches that live for about half a minute."""
     shock: float = 0.0
     """One burst of the largest flavor takes this share of the spare RAM, at 10 s, for 5 s."""
+    growth: float = 0.0
+    """Its first servers live this much longer than would keep its use level."""
     drift_s: float = 0.0
     """If set, the sites' odds are drawn anew this often, so that rights must cross the fleet."""
 
@@ -68,7 +70,7 @@ def draw_giant(giant: Giant, sites: int, seed: int, seconds: float) -> Trace:
     prefill = []
     for n in range(giant.servers):
         life_s = random.expovariate(1 / (short_s if n < short_rate * short_s else long_s))
-        prefill.append(Life(-1.0, life_s, site(), *flavor()))
+        prefill.append(Life(-1.0, life_s * (1 + giant.growth), site(), *flavor()))
     lone, bursts = 1 - giant.in_bursts, giant.in_bursts / giant.mean_burst
     launches, at_s, drawn_at = [], 0.0, 0.0
     while (at_s := at_s + random.expovariate(giant.rate * (lone + bursts))) < seconds:

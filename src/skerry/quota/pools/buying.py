@@ -1,5 +1,7 @@
 """A customer's dealings with its depot."""
 
+import math
+
 from skerry.mapper import replace
 from skerry.models.quota import NOTHING
 from skerry.models.size import Size
@@ -14,8 +16,10 @@ def ask_for_launches(hand: Hand, line: Line, ask: Ask) -> None:
     site, asking, customer = hand.site, line.asking, hand.memory.customer or Customer()
     own, *others = hand.depots
     surplus = hand.memory.habits.surplus(ask.need, site.policy)
-    # Its own depot may be drained or stalled, and a burst soon needs more than one pool.
-    for other in others[:1]:
+    # Its own depot may be drained or stalled, and a burst soon needs more than one pool. But rights
+    # that are too scarce for any stock must not travel twice for one launch.
+    is_scarce = customer.stock == NOTHING and (customer.pool or NOTHING).covers(ask.need)
+    for other in others[: int(ask.is_stuck or not is_scarce)]:
         hand.send(
             other, replace(ask, amount=ask.need + surplus, is_stuck=False, is_hedged=True), True
         )
@@ -24,6 +28,17 @@ def ask_for_launches(hand: Hand, line: Line, ask: Ask) -> None:
         asking.note_far_ask(hand.step.now)
     asking.hoped[own] = asking.hoped.get(own, NOTHING) + surplus.part(site.policy.hope)
     tell_depot(hand, surplus, ask.is_stuck)
+
+
+def tend_stock(hand: Hand) -> None:
+    """While rights are scarce, a site that has just heard from its depot pays with no offer."""
+    customer, memory = hand.memory.customer or Customer(), hand.memory
+    if customer.stock == NOTHING and hand.step.now < customer.in_touch_until:
+        _give_back(hand, hand.depots[0], customer)
+        memory.habits.report_at = math.inf
+        if not hand.owes_report and memory.watch(hand.site, hand.purse.rights, 0.0) == math.inf:
+            return
+    tell_depot(hand)
 
 
 def tell_depot(hand: Hand, surplus: Size = NOTHING, is_stuck: bool = False) -> None:
@@ -48,9 +63,14 @@ def take_stock(hand: Hand, depot: str, stock: Stock) -> None:
     customer, line = hand.memory.customer or Customer(), hand.memory.line
     customer.may_refill |= not (customer.stock or NOTHING).covers(stock.size)
     customer.stock, customer.pool = stock.size, stock.pool
-    # Launches may be waiting for it, if the depot has none.
-    back = Ask(depot, stock.incarnation, NOTHING, ticket=int(not stock.size))
-    hand.pay(back, customer.excess(hand.spare()))
-    hand.memory.habits.believed = hand.spare().at_least(NOTHING)
+    customer.hear_from_depot(stock.incarnation, hand.step.now)
+    _give_back(hand, depot, customer)
     if line and stock.declines and not line.is_direct:
         line.is_direct, line.asking = True, Asking()
+
+
+def _give_back(hand: Hand, depot: str, customer: Customer) -> None:
+    # Launches may be waiting for it, if the depot grants no stock.
+    back = Ask(depot, customer.incarnation, NOTHING, ticket=int(not customer.stock))
+    hand.pay(back, customer.excess(hand.spare()))
+    hand.memory.habits.believed = hand.spare().at_least(NOTHING)

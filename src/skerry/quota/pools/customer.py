@@ -13,6 +13,8 @@ from skerry.quota.step import Site
 SLACK = 0.5
 # Deletes come in bursts too. A depot that grants no stock may have launches waiting.
 RETURN_AFTER_S, RETURN_ALL_AFTER_S = 0.5, 0.05
+# A site that is cut off may so pay away what its deletes free in this long.
+IN_TOUCH_S = 1.0
 DEPOTS_KNOWN, LOOK_AGAIN_S = 4, 1.0
 
 
@@ -22,6 +24,9 @@ class Customer:
     """None until its depot has said."""
     pool: Size | None = None
     """What the depot had when it last said."""
+    incarnation: int = 0
+    """The depot's."""
+    in_touch_until: float = -math.inf
     may_refill: bool = True
     _depots: list[str] = field(default_factory=list)
     _looked_at: float = -math.inf
@@ -34,9 +39,14 @@ class Customer:
             near = [region for region in atlas.regions_near(own) if region != own]
             others = [atlas.depot_of(region, project_id) for region in near[: 2 * DEPOTS_KNOWN]]
             others.sort(key=lambda depot: atlas.round_trip_ms(site.name, depot))
-            self._depots = [atlas.depot_of(own, project_id), *others][:DEPOTS_KNOWN]
-            self._looked_at = now
+            depots = [atlas.depot_of(own, project_id), *others][:DEPOTS_KNOWN]
+            if depots[:1] != self._depots[:1]:
+                self.in_touch_until = -math.inf
+            self._depots, self._looked_at = depots, now
         return self._depots
+
+    def hear_from_depot(self, incarnation: int, now: float) -> None:
+        self.incarnation, self.in_touch_until = incarnation, now + IN_TOUCH_S
 
     def excess(self, spare: Size) -> Size:
         """What goes back to the depot."""
