@@ -79,6 +79,12 @@ class Asking:
         self.is_held = bool(need and self.promised) and now < self.quiet_until
         return self.is_held
 
+    def hold(self, until: float) -> None:
+        """Nothing is asked before then, though nothing may be coming."""
+        self.quiet_until, self.is_held = until, True
+        if not self.promised:
+            self.overdue_at = until + STEPS[self.stage].patience_s
+
     def note_payment(self, payer: str, amount: Size) -> None:
         self.hoped.pop(payer, None)
         self.promised = self.promised.beyond(amount)

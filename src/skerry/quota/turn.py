@@ -320,7 +320,9 @@ class Turn(Hand):
             elif line.asking.stage is Stage.DESERTED:
                 line.is_direct, line.asking = True, Asking(Stage.CENSUS)
         need = line.size.beyond(idle + line.asking.coming)
-        if not line.asking.holds(need, now) and need:
+        if need and memory.depot and now < memory.depot.quiet_until:
+            line.asking.hold(memory.depot.quiet_until)
+        elif not line.asking.holds(need, now) and need:
             self._ask(line, need)
         return False
 
@@ -345,6 +347,8 @@ class Turn(Hand):
         ask.is_stuck = asking.stage is not Stage.NEARBY and not asking.promised
         # On a fleet that is short of CPU, asking again soon would make it shorter.
         asking.note_ask(need, self.step.now + 4 * self.site.lag_s())
+        if self.memory.depot:
+            self.memory.depot.note_ask(self.step.now)
         if self.speaker:
             return buying.ask_for_launches(self, line, ask)
         if asking.stage is not Stage.NEARBY or self.centre_name == name:

@@ -16,6 +16,9 @@ LEVEL_MEMORY_S, REVIEW_EVERY_S = 3.0, 2.0
 MEETING_S = 0.3
 # It answers a count without the sites that are silent for this long.
 READING_S, MOST_RELAYED = 0.3, 8
+# For so long after a count, rights are scarce and the next count will find its waiting launches.
+# So it pauses between asks, or every launch would be the centre's work again.
+SCARCE_S, PAUSE_S = 0.8, 0.25
 # It tells the centre of its load after so many of its customers' notes.
 NOTES_A_REPORT = 16
 
@@ -50,6 +53,7 @@ class Depot:
         self._roots = 0.0
         self._level, self._levelled_at = NOTHING, -math.inf
         self._reviewed, self._reviewed_at = NOTHING, now
+        self.quiet_until = self._counted_at = -math.inf
         self._relayed: dict[int, Relayed] = {}
         for name in self._region():
             send(name, Greeting(), False)
@@ -85,12 +89,17 @@ class Depot:
         assert onward.reach is Reach.READING and onward.census == count.census
         if count.census in self._relayed or len(self._relayed) == MOST_RELAYED:
             return
+        self._counted_at = now
         names = dict.fromkeys(filter(self._site.atlas.is_site, self.customers))
         if count.repeats or now < self._began_at + MEETING_S:
             names |= dict.fromkeys(self._region())
         self._relayed[count.census] = Relayed(centre, count, now + READING_S, names)
         for name in names:
             send(name, onward, True)
+
+    def note_ask(self, now: float) -> None:
+        if now < self._counted_at + SCARCE_S:
+            self.quiet_until = now + PAUSE_S
 
     def take_reading(self, name: str, reading: Reading) -> None:
         if relayed := self._relayed.get(reading.census):
