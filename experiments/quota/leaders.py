@@ -44,6 +44,8 @@ class Pace:
     fill_s: float = 30.0
     rest_s: float = 30.0
     fill_is_free: bool = True
+    pools_from_s: float = -math.inf
+    """No project is pooled before this time in the load, as during an upgrade."""
 
 
 class Leader:
@@ -176,8 +178,12 @@ class TimedRun(Run):
 
     def party(self, name: str):
         if name not in self.parties and isinstance(party := super().party(name), Holder):
-            party._site = replace(party._site, lag_s=self.leaders.of[name].lag_s)
+            lag_s = self.leaders.of[name].lag_s
+            party._site = replace(party._site, lag_s=lag_s, may_pool=self._may_pool)
         return self.parties[name]
+
+    def _may_pool(self) -> bool:
+        return self.now >= self.leaders.start_s + self.leaders.pace.pools_from_s
 
     def _receive(self, name: str, sender: str, envelope, is_urgent: bool) -> None:
         job = partial(super()._receive, name, sender, envelope, is_urgent)

@@ -60,5 +60,5 @@ class Policy:
 
     # A project is pooled once launches have brought its centre so many notes in about ten seconds,
     # from so many sites for each depot (journal/design/quota-pools.md).
-    pool_at_load: float = 150.0
+    pool_at_load: float = 500.0
     callers_a_depot: float = 3.0
