@@ -32,6 +32,8 @@ REBALANCE_S, REBALANCE_S_PER_SITE = 0.1, 0.002
 STRAINED_REBALANCE_S = 2.0
 MOVE_EVERY_S = GREET_AGAIN_S = SHED_AGAIN_S = 5.0
 IN_TOUCH_S = 1.0
+# While a region holds more than may be lost with it, the next deal follows this soon.
+SPREAD_AFTER_S = 2.0
 # A project's first launches may come at many sites at once, and need what a new centre would move.
 SETTLE_S = 0.4
 # A site that comes into use with this much of the demand gets its share at once.
@@ -54,7 +56,7 @@ class Centre:
         self._census = Census(self._picture, site.runtime.random.getrandbits(61))
         self._atlas, self._policy = site.atlas, site.policy
         self._is_changed = False
-        self._rebalance_at = self._deal_at = self._move_at = -math.inf
+        self._rebalance_at = self._dealt_at = self._deal_at = self._move_at = -math.inf
         self._shed_at, self._has_tried_to_spread = math.inf, False
         self._dealt, self._largest_need = (NOTHING, NOTHING), NOTHING
         self._recount_after, self._unwanted = ORDERS_AN_ERA, NOTHING
@@ -256,7 +258,7 @@ class Centre:
         )
         if picture.draws and (now >= self._deal_at or has_shifted) and not is_busy:
             dealing, self._dealt = self._plan(spare, now), sizes
-            self._deal_at = now + policy.deal_every_s
+            self._dealt_at, self._deal_at = now, now + policy.deal_every_s
             self._has_tried_to_spread = bool(exposure.overfull_regions())
         if dealing and any(work > WORK_A_STEP for work in accumulate(dealing)):
             self._dealing = dealing
@@ -277,6 +279,7 @@ class Centre:
             # It may be cut off, and nobody will tell it when the others can be paid again.
             self._shed_at = now + SHED_AGAIN_S
         elif not self._has_tried_to_spread and exposure.overfull_regions():
+            self._deal_at = min(self._deal_at, self._dealt_at + SPREAD_AFTER_S)
             self._shed_at = max(self._deal_at, self._rebalance_at)
         if picture.orders - orders >= placement.MAX_PAYEES // 2:
             self._is_changed, self._rebalance_at = True, now + REBALANCE_S
