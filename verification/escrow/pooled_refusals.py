@@ -94,7 +94,7 @@ class Model(refusals.Model):
     def _notes(self, state):
         number, (line, relayed) = self._values.number, self._values[state.depot]
         if wants := [Want(w.ticket, ONE, 1, 1) for w in self._values[state.line].waiters]:
-            position = Position(0, NOTHING, NOTHING, ONE, 0.0, None, True, wants)
+            position = Position(0, NOTHING, NOTHING, ONE, 0.0, None, True, wants=wants)
             yield ("a asks",), state, number(("a", position))
         if line.waiters:
             yield ("d asks",), state, self._note("d", "ask", line.last_ticket, 0)

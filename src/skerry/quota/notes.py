@@ -93,6 +93,7 @@ class Position(_Note):
     stock: Size | None
     has_news: bool
     """A launch or a delete led to it."""
+    draws: list[Size] = []
     wants: list[Want] = []
     surplus: Size = NOTHING
     """What it would like besides."""

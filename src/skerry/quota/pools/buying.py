@@ -53,6 +53,7 @@ def tell_depot(hand: Hand, surplus: Size = NOTHING, is_stuck: bool = False) -> N
     position = Position(
         rights.incarnation, received, spare, report.used, demand, customer.stock, has_news
     )
+    position.draws = report.draws
     if hand.speaker:
         position.wants = [Want(w.ticket, w.unit, w.least, w.most) for w in short[:MAX_WANTS]]
         position.surplus, position.is_stuck = surplus, is_stuck

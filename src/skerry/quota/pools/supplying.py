@@ -46,6 +46,7 @@ def supply(hand: Hand, site: str, era: Era, position: Position) -> None:
     has_excess = not (position.wants or stock.part(1 / SLACK).covers(position.spare))
     if has_excess or unpaid or stock != position.stock:
         hand.send(site, advice(hand, stock, declines))
+    memory.habits.draws += position.draws  # The latest go on to the centre.
     hand.owes_report |= depot.notes >= NOTES_A_REPORT
 
 
