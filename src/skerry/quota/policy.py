@@ -62,5 +62,5 @@ class Policy:
     # from so many sites for each depot (journal/design/quota-pools.md).
     pool_at_load: float = 500.0
     callers_a_depot: float = 3.0
-    # Less load is enough if each region could hold so many of the project's large draws.
+    # Less load is enough if each region could hold so many of its large draws, and not each site.
     ample_draws: float = 2.0

@@ -1,7 +1,8 @@
 """When a centre asks the ledger to pool its project, and when to stop.
 
-Pools cost a project with ample spare rights nothing, so it need not wait for a burst to swamp its
-centre. One with few is better placed site by site, for as long as its centre can keep up.
+Pools suit a project whose spare rights would cover its bursts in each region, but not at each site.
+It is pooled early, before a burst can swamp its centre. Any other is better placed site by site,
+for as long as its centre can keep up.
 """
 
 import math
@@ -12,7 +13,7 @@ from skerry.quota.picture import Picture
 # The load is a count of notes, which fades over this long.
 MEMORY_S = 10.0
 # Pooling begins at the first of these parts of `Policy.pool_at_load`, and ends at the second.
-AMPLE_LOADS, SCARCE_LOADS = (0.2, 0.02), (1.0, 0.5)
+EARLY_LOADS, LATE_LOADS = (0.2, 0.02), (1.0, 0.5)
 LEAST_STAY_S = 20.0
 ASK_AGAIN_S, ASK_TO_END_AGAIN_S = 1.0, 30.0
 LEAST_DEPOTS = 3
@@ -25,7 +26,7 @@ class Choice:
         self._picture, self._policy = picture, picture.policy
         # In parts of `pool_at_load`. A new centre takes a pooled project to be busy.
         self._load, self._loaded_at = float(picture.is_pooled), now
-        self._loads, self._weighed_at = AMPLE_LOADS, -math.inf
+        self._loads, self._weighed_at = EARLY_LOADS, -math.inf
         self._callers: dict[str, float] = {}
         self._ask_at = now + LEAST_STAY_S * picture.is_pooled
 
@@ -39,9 +40,9 @@ class Choice:
     def note(self, caller: str, notes: float, now: float) -> None:
         self._load = self._load_at(now) + notes / self._policy.pool_at_load
         self._loaded_at = self._callers[caller] = now
-        matters = self._picture.is_pooled or self._load >= AMPLE_LOADS[0]
+        matters = self._picture.is_pooled or self._load >= EARLY_LOADS[0]
         if matters and now > self._weighed_at + ASK_AGAIN_S:
-            self._loads, self._weighed_at = AMPLE_LOADS if self._is_ample() else SCARCE_LOADS, now
+            self._loads, self._weighed_at = EARLY_LOADS if self._pools_suit() else LATE_LOADS, now
 
     def wants_change(self, now: float) -> bool:
         if self._picture.is_pooled:
@@ -57,12 +58,17 @@ class Choice:
         self._ask_at = now + ASK_AGAIN_S
         return True
 
-    def _is_ample(self) -> bool:
-        picture, policy = self._picture, self._policy
+    def _pools_suit(self) -> bool:
+        picture, policy, atlas = self._picture, self._policy, self._picture.atlas.pools
         # The centre of a pooled project sees only the half that is not in stock.
-        spare = picture.spare.at_least(NOTHING) * (3 if picture.is_pooled else 1)
-        each = spare.part(1 / max(1, len(picture.atlas.pools.regions)) / policy.ample_draws)
-        return sum(map(each.covers, picture.draws)) >= policy.foreseen * len(picture.draws)
+        spare = picture.spare.at_least(NOTHING) * (1 + picture.is_pooled)
+
+        def covers_draws(holders: float) -> bool:
+            covered = sum(map(spare.part(1 / max(1, holders)).covers, picture.draws))
+            return covered >= policy.foreseen * len(picture.draws)
+
+        in_each_region = covers_draws(policy.ample_draws * len(atlas.regions))
+        return in_each_region and not covers_draws(policy.ample_draws * len(atlas.sites()))
 
     def _load_at(self, now: float) -> float:
         return self._load * math.exp((self._loaded_at - now) / MEMORY_S)
