@@ -43,6 +43,9 @@ its own dropped lines use, and a running server is a start with no end. A retire
 A round runs once an hour, off the launch's path. The site offers a digest for each project, and sends the sums that the region lacks. It
 remembers nothing between rounds, so an election or a restore at either end needs no code beyond the round's number.
 
+A tester found that a planned retirement left a gap too, which refused that month's bill for ever. A site with no host can have no usage, so it
+now tells at once when it loses its last, and leaves no gap if the operator's register has no agent for it either.
+
 ## What is left
 
 The sums stay in the region that the site belonged to. If that region is later retired or lost, the gap widens to the site's whole

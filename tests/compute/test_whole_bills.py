@@ -2,9 +2,11 @@
 
 import pytest
 
+from skerry.compute.site.host_admin import HostAdmin
 from skerry.compute.usage import telling, told
 from skerry.directory.membership import Memberships
 from skerry.mapper import replace
+from skerry.models.hosts import Host
 from skerry.models.usage import ToldSums
 from tests.compute.test_usage import ALWAYS, USAGE, between, core_seconds, live, now_ms, report
 from tests.quota.test_repair import back_up, restore
@@ -28,10 +30,10 @@ def reserve(fleet, tenant, cores=4):
     fleet.world.run_for(3)
 
 
-def retire(fleet, site=FAR):
+def retire(fleet, site=FAR, **fields):
     fleet.cut(site)
     fleet.world.run_for(6)
-    retired = replace(fleet.groups[site], retired=True, retired_at_ms=now_ms(fleet))
+    retired = replace(fleet.groups[site], retired=True, retired_at_ms=now_ms(fleet), **fields)
     fleet.operator.run(Memberships(fleet.operator.program).put(None, retired))
     fleet.world.run_for(15)
     return retired.retired_at_ms
@@ -133,6 +135,25 @@ def test_nor_is_a_site_left_out_whose_payer_can_no_longer_name_it(make_fleet, is
     fleet.world.run_for(40)
     tenant.boot(site="site-001")
     assert FAR.encode() in report(tenant, between(since_ms, now_ms(fleet))).expect(503).body
+
+
+@pytest.mark.parametrize("was_emptied", [True, False])
+def test_a_site_that_was_emptied_first_leaves_no_gap(fleet, monkeypatch, was_emptied):
+    """Unless the operator still had an agent there, which may have brought a host back."""
+    monkeypatch.setattr(telling, "EVERY_S", 3600)
+    fleet.leader(FAR).kill()
+    fleet.world.run_for(10)
+    live(fleet.tenant, 5, site=FAR)
+    fleet.agent(FAR).kill()
+    fleet.world.run_for(15)
+    admin = HostAdmin(fleet.operator.program)
+    for host in fleet.leader(FAR).program.homes.local.query(Host).all():
+        fleet.operator.run(admin.remove(None, host))
+    fleet.world.run_for(5)
+    retire(fleet, was_emptied=was_emptied)
+    if was_emptied:
+        assert core_seconds(fleet.tenant) == pytest.approx(5, abs=0.5)
+    fleet.admin.get(f"{USAGE}?{ALWAYS}").expect(200 if was_emptied else 503)
 
 
 def test_a_restored_region_gets_the_sums_again(fleet):

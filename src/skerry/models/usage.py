@@ -106,3 +106,4 @@ class ToldUsage(Record, kw_only=True, frozen=True):
     # Its `ToldSums` lack nothing from before this, but in these periods.
     through_ms: int = 0
     gaps: tuple[tuple[int, int], ...] = ()
+    has_hosts: bool = True

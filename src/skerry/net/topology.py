@@ -88,6 +88,8 @@ class Group(msgspec.Struct, frozen=True):
     revoked_hosts: tuple[str, ...] = ()
     # Of a retired site, by the operator's clock. It has no usage after that.
     retired_at_ms: int = 0
+    # The operator had removed all of its hosts' agents by then.
+    was_emptied: bool = False
 
     @property
     def housing(self) -> tuple[str, ...]:

@@ -136,6 +136,8 @@ class Gathering:
 
     def _gaps_of(self, retired: Group) -> list[tuple[int, int]]:
         known, ended_ms = self._known[retired.name], self._end_of(retired)
+        if retired.was_emptied and not known.has_hosts:
+            return list(known.gaps)
         is_untold = known.through_ms < min(self._question.end_ms, ended_ms)
         has_gap = is_untold and self._may_have_held(retired.name)
         return [*known.gaps, *[(known.through_ms, ended_ms)] * has_gap]

@@ -3,6 +3,7 @@
 import asyncio
 from collections import defaultdict
 from collections.abc import Iterator
+from contextlib import suppress
 from hashlib import blake2b
 
 import msgspec
@@ -13,6 +14,7 @@ from skerry.compute.usage.at_site import present_spans
 from skerry.compute.usage.sums import Tally
 from skerry.mapper import Homes, Reader
 from skerry.mapper.large_tables import resumable
+from skerry.models.hosts import Host
 from skerry.models.usage import PeriodSum, ToldSums, UsageSum, UsedSpan
 from skerry.runtime.repeating import repeat
 
@@ -24,10 +26,18 @@ RETRY_S = (10.0, 600.0)
 TIMEOUT_S = 10.0
 
 
-async def keep_telling(homes: Homes) -> None:
+def has_hosts(reader: Reader) -> bool:
+    return reader.query(Host).first() is not None
+
+
+async def keep_telling(homes: Homes, is_due: asyncio.Event) -> None:
+    """`is_due` is set when the site loses its last host, or gains its first."""
     runtime = homes.runtime
-    await asyncio.sleep(runtime.random.uniform(*FIRST_AFTER_S))
-    await repeat(runtime, "tell usage", lambda: _tell(homes), every_s=EVERY_S, retry_s=RETRY_S)
+    with suppress(TimeoutError):
+        await asyncio.wait_for(is_due.wait(), runtime.random.uniform(*FIRST_AFTER_S))
+    await repeat(
+        runtime, "tell usage", lambda: _tell(homes), every_s=EVERY_S, wake=is_due, retry_s=RETRY_S
+    )
 
 
 async def _tell(homes: Homes) -> None:
@@ -48,7 +58,7 @@ async def _tell(homes: Homes) -> None:
             delivery = told.Delivery(number, [row for row in some if row.project_id in lacking])
             await homes.write(region, told.DELIVER, delivery, TIMEOUT_S)
         after = through
-    end = told.End(number, now_ms, tuple(lapses.gaps(reader, 0, now_ms)))
+    end = told.End(number, now_ms, tuple(lapses.gaps(reader, 0, now_ms)), has_hosts(reader))
     await homes.write(region, told.END, end, TIMEOUT_S)
 
 

@@ -42,6 +42,7 @@ class End(Struct, frozen=True, array_like=True):
     round: int
     through_ms: int
     gaps: tuple[tuple[int, int], ...]
+    has_hosts: bool
 
 
 class Ask(Struct, frozen=True, array_like=True):
@@ -58,6 +59,7 @@ class Known(Struct, frozen=True, array_like=True):
     hours: dict[str, tuple[float, ...]] = {}
     split: tuple[int, int] | None = None
     gaps: tuple[tuple[int, int], ...] = ()
+    has_hosts: bool = True
 
 
 BEGIN = Procedure[None, int]("usage.begin_round", None, int)
@@ -118,7 +120,8 @@ def _store(tx: Transaction, delivery: Delivery) -> None:
 
 
 def _end(tx: Transaction, end: End) -> None:
-    tx.put(_in_round(tx, end.round), through_ms=end.through_ms, gaps=end.gaps)
+    told = _in_round(tx, end.round)
+    tx.put(told, through_ms=end.through_ms, gaps=end.gaps, has_hosts=end.has_hosts)
 
 
 def _look_up(
@@ -134,5 +137,7 @@ def _look_up(
             yield
     gaps = tuple(gap for gap in told.gaps if gap[0] < end_ms and start_ms < gap[1])
     may_have_used = not project_id or users.may_have_used(reader, site, project_id)
-    found[site] = Known(may_have_used, told.through_ms, totals.hours(), totals.split, gaps)
+    found[site] = Known(
+        may_have_used, told.through_ms, totals.hours(), totals.split, gaps, told.has_hosts
+    )
     yield

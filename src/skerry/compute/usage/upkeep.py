@@ -26,10 +26,11 @@ class UsageUpkeep:
         # Those that the region has, and its latest restore when it was told them.
         self._told: set[str] = set()
         self._told_since: tuple[str, int] | None = None
+        self._has_hosts, self._must_tell = telling.has_hosts(homes.local), asyncio.Event()
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(telling.keep_telling(self._homes))
+            tasks.create_task(telling.keep_telling(self._homes, self._must_tell))
             await self._keep()
 
     async def _keep(self) -> None:
@@ -37,6 +38,7 @@ class UsageUpkeep:
         lengthen_at = now()
         while True:
             await self._follow_servers()
+            self._follow_hosts()
             with homes.runtime.isolated("keep usage"):
                 await self._tell_region()
             with homes.runtime.isolated("keep usage"):
@@ -48,6 +50,12 @@ class UsageUpkeep:
                     await lapses.close_old(homes)
                     lengthen_at = now() + LENGTHEN_EVERY_S
             await asyncio.sleep(ROUND_S)
+
+    def _follow_hosts(self) -> None:
+        """A site that is being emptied for its retirement tells its last sums at once."""
+        if telling.has_hosts(self._homes.local) != self._has_hosts:
+            self._has_hosts = not self._has_hosts
+            self._must_tell.set()
 
     async def _follow_servers(self) -> None:
         homes = self._homes

@@ -136,7 +136,9 @@ async def retire(crew: Crew, name: str, give_up_data: bool = False) -> list[str]
 
 
 def as_retired(crew: Crew, site: Group) -> Group:
-    return replace(site, retired=True, retired_at_ms=int(crew.rpc.runtime.clock.wall() * 1000))
+    now_ms = int(crew.rpc.runtime.clock.wall() * 1000)
+    has_agents = any(m.site == site.name and not m.group for m in crew.register.machines())
+    return replace(site, retired=True, retired_at_ms=now_ms, was_emptied=not has_agents)
 
 
 def _require_gone(crew: Crew, name: str, statuses: dict[str, Status | SkerryError]) -> None:
