@@ -40,7 +40,7 @@ both straight from a level copy, and nothing is remembered that could go stale. 
 With the thread's own wake-up that is 48, and the loops' to hear of them are 12 more, before any message. Submitting from the loop would hide the sleeps in the kernel's threads,
 but a hung disk could then stop the loop.
 
-**Bytecodes.** About half of what is left is Raft, the log and their messages, and no function but `Replica._advance` has over 4%. Tuning got a tenth of that.
+**Bytecodes.** About half of what is left is Raft, the log and their messages, and no function but `Replica._advance` has over 4%. Tuning their Python got a twentieth of that.
 
 Both need fewer commits, or Raft's steady state in C. We see two ways to fewer:
 

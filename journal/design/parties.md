@@ -41,6 +41,16 @@ on 32 cores, so trust only the ratios. Medians are in ms, from 100 lone launches
 | **Two turns** | 3.69 | 10.8 | 22.5 |
 | The floor: the same hops and syncs, with no logic | 1.30 | 1.9 | 3.1 |
 
+A party makes a turn of the loop long, so whatever waits for the next turn waits for milliseconds. A trace showed a finished sync behind a whole party, and 64 receipts
+being shelved before a party's replies. These are medians of 50 bursts of 24 and 20 of 64, with the labs in memory, and then on the crowded disk:
+
+| | 24 | 64 | 24, on disk | 64, on disk |
+|---|---|---|---|---|
+| Parties | 8.97 | 18.0 | 10.6 | 19.9 |
+| A sync's end is acted on at once | 8.39 | 17.9 | 10.4 | 19.4 |
+| **And receipts are shelved 20 ms later** | 8.50 | 17.0 | 11.0 | 18.0 |
+| 0.6.0 | 8.61 | 20.1 | 10.0 | 20.7 |
+
 A steady stream gains little. This is `benchmarks.lives --per-s 800`, three runs each, side by side:
 
 | | The leader's µs for a life | Launch p99, ms |

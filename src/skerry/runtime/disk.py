@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Protocol
 
 from skerry.native import Syncer
+from skerry.runtime.prompt import Prompt
 
 PARTIAL_SUFFIX = ".partial"
 # A large file is synced as it grows, or its one final sync would hold up the log's for as long.
@@ -75,7 +76,7 @@ class DirectoryDisk:
         if loop is not self._loop:
             self._loop, self._syncer = loop, syncer
             loop.add_reader(syncer.events, self._end_write, syncer)
-        done: asyncio.Future[None] = loop.create_future()
+        done: Prompt[None] = Prompt()
         self._writes.append((name, offset, data, done))
         if len(self._writes) == 1:
             self._start_write(syncer)

@@ -25,6 +25,7 @@ from skerry.runtime.errors import (
     TooLarge,
     Unavailable,
 )
+from skerry.runtime.prompt import Prompt
 from skerry.store.interface import UNCONFIRMED, Heavy, Lagging, Parked, Postponed, Writes
 from skerry.store.leadership import Leadership
 from skerry.store.machine import NO_EFFECT, Effect, Machine, encode_effect
@@ -33,7 +34,7 @@ from skerry.store.outcomes import Decided, Outcome, Receipt, TimedOutcome
 from skerry.store.parties import id_apart
 from skerry.store.raft import Raft
 from skerry.store.tables import Transaction
-from skerry.store.waiting import TIMER_STEP_S, Alarm, Prompt, fail
+from skerry.store.waiting import TIMER_STEP_S, Alarm, fail
 
 MAX_IN_FLIGHT = 8192
 MAX_IN_FLIGHT_BYTES = 64 << 20

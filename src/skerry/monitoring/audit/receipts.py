@@ -5,7 +5,9 @@ the group before any reply. Every replica moves its receipts to its trail before
 They stand in for the entries that a crash or a lost disk takes from the node that answered.
 """
 
+import asyncio
 from contextlib import suppress
+from contextvars import Context
 from functools import partial
 
 import msgspec
@@ -17,8 +19,9 @@ from skerry.monitoring.audit.shelves import RECEIPTS, Series, Shelf
 from skerry.monitoring.audit.trail import Trail
 from skerry.store.outcomes import Outcome, Receipt
 
-# They need no timer, as a restart finds in the log those that were still in memory.
-BATCH = 64
+# Fewer may wait for any time, as a restart finds in the log those that were still in memory.
+BATCH, MOST_HELD = 64, 256
+AFTER_REPLIES_S = 0.02
 
 _LAUNCHES, _ACT = ("compute.launch", "compute.recall"), "compute.act"
 # The last revision on a shelf, and its requests there. A crash may have left part of a party.
@@ -45,7 +48,9 @@ class Receipts:
 
     def take(self, revision: int, at_ms: int, receipt: Receipt, outcome: Outcome) -> None:
         self._held.append((revision, at_ms, receipt, outcome))
-        if len(self._held) >= BATCH:
+        if len(self._held) == BATCH:
+            asyncio.get_running_loop().call_later(AFTER_REPLIES_S, self.shelve, context=Context())
+        elif len(self._held) >= MOST_HELD:
             self.shelve()
 
     def shelve(self) -> None:
