@@ -25,6 +25,8 @@ A fleet of 1,000 real sites used 73 cores with nothing to do, and a burst of new
 | Late logs (`feed.py`) | A log is late if no source has a recent stamp for it. One kind of detour replaces the stand-in, the warning, the way around and the search for survivors. |
 | A node that wakes | It asks three regions and its own leader's stamps, and at most three homes that those lack. It used to ask every region. |
 | Permits (`permits.py`) | 24 at once, then one a second. Detours, keepers, confirmations, leases and reads for a leader all draw on them. A prompt answer gives its permit back while few homes are silent. |
+| One dead home | Above 200 sites, a site that hears nearly every home asks nobody. Its region is already searching. |
+| A node that is short of CPU | It waits for its own group, and asks no witness. Each of its requests could start four more calls. |
 | Fixed bounds | What any region can answer is asked of the three nearest and one other. A change that ends access calls at most 50 sites of other regions, and not the whole fleet. |
 
 ## Measured
@@ -39,6 +41,32 @@ Simulated, with 60 sites in 20 regions, and one seed. The index sends about 2,50
 | Dials in those 12 s | 13,788 | 7,207 |
 | Dials while the fleet starts | 15,773 | 11,342 |
 | A quiet region leader's wake-ups a second | 95 | 63 |
+
+| Each part by itself, WAN requests a second | Quiet | Regions 3 s late | Dials then | A quiet region leader's wake-ups |
+|---|---|---|---|---|
+| Everything, on a later build | 3,083 | 6,518 | 6,384 | 62 |
+| Without the budget | | 10,708 | 10,734 | |
+| Without the grid | 3,326 | 6,649 | 6,784 | 85 |
+
+So most of the gain is from stamps and fixed bounds. The grid matters only with many more regions.
+
+While eight projects a second were made, the fleet sent 7,218 requests a second. At two or three a second, sites stated a median age of 1.9 s and at most 2.8 s, and 2.9 s with three regions dead.
+A change was at most 1.4 s late, and none of 47,800 ages was too young.
+
+On real processes, with OpenSSL 3.6, 24 sites and 12 regions shared three cores with other work. So these are rough, and each is one run but for the start.
+The regions were stopped for 10 s while the fleet had two cores.
+
+| | 0.8.0 | The beat |
+|---|---|---|
+| Cores just after lists at every node; 30 s later | 1.9; 1.5 | 1.1; 0.9 |
+| Handshakes while the regions were stopped; in the next 10 s | 3,542; 1,411 | 2,128; 494 |
+| Seconds until its cores were no longer full, in steps of 5 | 30 | 5 |
+| Seconds to start | 45 | 57, and 119 beside more work |
+
+**The start did not gain** on real processes, though it makes fewer calls in the simulator. In the slow run, 13,662 handshakes were begun before the fleet served. The dials had no budget yet.
+
+With 50 regions and 100 projects a second, a site's three nodes spent 32 ms a second on changes, and 22 when they took them once a beat. So a site does that while over eight logs are changing.
+Ready-made rows would take 8.5. Each figure includes the site's idle work.
 
 **The cost.** A quiet site gets an answer every second, where it got one every two, and each stamp is a read of its region's Raft group.
 So a quiet fleet of two sites sends six more messages a second ([the ceilings](counted-ceilings.md)).
@@ -60,6 +88,9 @@ So a quiet fleet of two sites sends six more messages a second ([the ceilings](c
 
 ## What is left
 
+- A home takes changes as fast as they come. It should answer 429 beyond its share of a rate for the fleet, once a run of 1,000 sites has shown that rate.
+- Every site keeps up to 256 KiB of signed batches for each region, which is 64 MB at 250 regions. The gate ends that.
+- While a region is behind a backlog, its sites read the home too, in a fleet of up to 200 sites. That drained a backlog 1.7 times as fast, but loads the home.
 - A site still takes part in confirming each change, which is most of a new project's cost. The gate ends that.
 - A stamp could ride on the next heartbeat of its region, which would save its four to eight messages.
 - `beside_0_8.py` goes once no fleet can have a node of 0.8.0.

@@ -3,7 +3,8 @@
 **Decision.** A user's home hides the salt of a chosen password that may be an admin's, under a key that only regions hold. Regions check such a password. Sites still check
 tenants' passwords, and random ones.
 
-**Result.** In `tests/directory/test_hidden_passwords.py`, no row of any site's store has such a salt. A cut site serves as before, except that it refuses this one kind of login.
+**Result.** In `tests/directory/test_hidden_passwords.py`, no row of any site's store has such a salt. In a lab, a search of one site's files found a tenant's chosen password by guessing, and not an admin's.
+A cut site serves as before, except that it refuses this one kind of login.
 
 ## The problem
 
