@@ -8,6 +8,7 @@ import pytest
 from simulation.fleet.client import COMPUTE, Client
 from skerry.compute.idempotency import key_life
 from skerry.directory import project_region, trimming
+from skerry.directory.beat import BEAT_S
 from skerry.mapper import Reader
 from skerry.models.directory import LogEntry, Project
 from skerry.models.servers import LaunchKey, LaunchRoute, Server
@@ -18,7 +19,7 @@ from tests.quota.probes import fill, ledger_of, remove
 from tests.quota.test_lost_payments import kill_as_it_is_paid
 from tests.quota.test_repair import back_up, restore, retire
 from tests.waits.requests import Prepare, asking, in_a_group, launching, tenant_with_servers
-from tests.waits.stage import SETTLE_S, Stage, Trial, Work
+from tests.waits.stage import ROUND_TRIP_S, SETTLE_S, Stage, Trial, Work
 
 # In place of the minutes for which keys and deletions are kept.
 KEPT_S = 6.0
@@ -106,6 +107,18 @@ def _(stage: Stage) -> Trial:
 
 @job("copying a change of the directory to a site")
 def _(stage: Stage) -> Trial:
+    return _copy_a_change(stage, into_the_beat_s=BEAT_S / 2)
+
+
+@job("copying a change of the directory that is made just after a beat")
+def _(stage: Stage) -> Trial:
+    return _copy_a_change(stage, into_the_beat_s=ROUND_TRIP_S / 10)
+
+
+def _copy_a_change(stage: Stage, into_the_beat_s: float) -> Trial:
+    """It reaches its home so long after that has answered the other regions."""
+    wall_s = stage.fleet.operator.runtime.clock.wall()
+    stage.world.run_for((into_the_beat_s - ROUND_TRIP_S / 2 - wall_s) % BEAT_S)
     admin, site = stage.fleet.admin.at(stage.entry), _records(stage, stage.other)
 
     def begin() -> Work:
