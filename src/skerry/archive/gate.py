@@ -29,8 +29,12 @@ CALL_GAP_S = 0.02
 HEDGE_S = 0.05
 # A holder that leaves a call unanswered for so long is out of reach.
 SILENT_S = 2.5
-# So long is a second archive awaited from a holder that is expected, or is being sent the state.
+# So is a spare one that has said nothing for this long. It speaks every 2 s.
+SPARE_SILENT_S = 4.5
+# So long is a holder awaited that is expected, and has yet to offer.
 PATIENCE_S = 8.0
+# And only so long, while something waits and others could be sent the state instead.
+HASTE_S = 0.5
 RETRY_S = 0.2
 
 
@@ -49,6 +53,7 @@ class Gate:
         self._source: Source | None = None
         # What each holder that could keep an archive has last stored.
         self._offers: dict[int, Label] = {}
+        self._heard_at: dict[int, float] = {}
         # Those that do, with the first to be called first.
         self._streams: dict[int, Stream] = {}
         # Each with the time of its call, until it has stored all that was cut for it.
@@ -65,7 +70,7 @@ class Gate:
         # The only holder in reach, which need not be called before it is told to act.
         self.sole: int | None = None
         self._wanted, self._wanted_by, self._called_at = 0, math.inf, -math.inf
-        self._patient_until = self._recruits_at = math.inf
+        self._patient_until = self._led_since = math.inf
 
     @property
     def archives(self) -> dict[int, Label]:
@@ -76,13 +81,14 @@ class Gate:
         if stored is None:
             return self.drop(holder)
         before, self._offers[holder] = self._offers.get(holder), stored
+        self._heard_at[holder] = now = self._now()
         if stream := self._streams.get(holder):
             was_whole = stream.held.is_whole
             stream.hear(stored)
-            if stream.has_more:
-                self._called[holder] = self._now()
-            elif holder in self._called and stored != before:
-                del self._called[holder]
+            if stored != before:
+                self._called.pop(holder, None)
+            if stream.has_more or not stream.held.is_whole:
+                self._called.setdefault(holder, now)
             if was_whole != stream.held.is_whole:
                 self.review()
             elif self._wanted:
@@ -91,10 +97,13 @@ class Gate:
             self.review()
 
     def drop(self, holder: int) -> None:
-        if self._offers.pop(holder, None) is not None:
-            self._streams.pop(holder, None)
-            self._called.pop(holder, None)
+        if holder in self._offers:
+            self._forget(holder)
             self.review()
+
+    def _forget(self, holder: int) -> None:
+        for table in (self._offers, self._heard_at, self._streams, self._called):
+            table.pop(holder, None)
 
     def is_called(self, holder: int) -> bool:
         return holder in self._called
@@ -137,7 +146,7 @@ class Gate:
     async def _lead(self) -> None:
         homes, replica = self._homes, self._homes.replica
         assert isinstance(replica, Replica)
-        self._recruits_at = self._now() + PATIENCE_S
+        self._led_since = self._now()
         replica.compaction.archived = self._least_index
         try:
             while True:
@@ -156,7 +165,7 @@ class Gate:
                 await self._rekeyed.wait()
         finally:
             self._source = None
-            for table in (self._offers, self._streams, self._called):
+            for table in (self._offers, self._heard_at, self._streams, self._called):
                 table.clear()
             self._alarm.set(math.inf, 0.0)
             self._reset()
@@ -177,14 +186,15 @@ class Gate:
             return
         now = self._now()
         for holder in [holder for holder, at in self._called.items() if now - at >= SILENT_S]:
-            del self._offers[holder], self._streams[holder], self._called[holder]
+            self._forget(holder)
         has_room = len(self._streams) < MOST_HOLDERS
         expects = has_room and self._expects_holders()
-        # A new leader first gives those that have an archive the time to return.
-        takes_any = not expects or now >= self._recruits_at
-        for holder, stored in self._offers.items() if has_room else ():
-            is_spare = holder not in self._streams and len(self._streams) < MOST_HOLDERS
-            if is_spare and (takes_any or source.passes_through(stored)):
+        for holder, stored in list(self._offers.items()) if has_room else ():
+            if holder in self._streams or len(self._streams) == MOST_HOLDERS:
+                continue
+            if now - self._heard_at[holder] >= SPARE_SILENT_S:
+                self._forget(holder)
+            elif not expects or self._takes_any(now) or source.passes_through(stored):
                 self._streams[holder] = stream = Stream(source)
                 stream.hear(stored)
                 if not stream.held.is_whole or stream.held.readers != source.sealer.readers:
@@ -197,13 +207,19 @@ class Gate:
         self._advance()
         self._on_passing()
 
+    def _takes_any(self, now: float) -> bool:
+        """A new leader first gives those that have an archive the time to return."""
+        is_short = self._wanted and len(self._streams) < ENOUGH <= len(self._offers)
+        return now - self._led_since >= (HASTE_S if is_short else PATIENCE_S)
+
     def _count_needed(self, whole: int, expects: bool, now: float) -> int:
-        is_loading = len(self._offers) > whole
-        if whole >= ENOUGH or not (expects or is_loading):
+        """A holder in reach is awaited however long its sweep takes, unless it stops."""
+        if whole >= ENOUGH or not expects:
             self._patient_until = math.inf
-            return min(whole, ENOUGH)
-        self._patient_until = min(self._patient_until, now + PATIENCE_S)
-        return ENOUGH if now < self._patient_until or (is_loading and not whole) else whole
+        else:
+            self._patient_until = min(self._patient_until, now + PATIENCE_S)
+        is_awaited = len(self._offers) > whole or (expects and now < self._patient_until)
+        return ENOUGH if is_awaited else min(whole, ENOUGH)
 
     def _advance(self) -> None:
         """Pass what enough archives have, and call holders for the rest."""
