@@ -42,12 +42,13 @@ def run(fleet, tenants, per_s, seconds, life_s=LIFE_S):
     return launches
 
 
-def give_each_host_an_agent(fleet):
+def give_each_host_an_agent(fleet, with_disks=False):
     async def run_agent(spec, process):
         rpc = Rpc(process.runtime, process.network, Topology(fleet.groups.values()))
         # With no identity, as the site knows these hosts by the shared agent's directory.
         nameless = DirectoryIdentity(process.runtime, None)
-        return Agent(rpc, FakeHypervisor([spec], None, Faults()), process.disk, nameless)
+        disk = process.disk if with_disks else None
+        return Agent(rpc, FakeHypervisor([spec], None, Faults()), disk, nameless)
 
     fleet.agent(SITE).kill()
     for spec in fleet.layout.host_specs(SITE):
@@ -69,7 +70,7 @@ def main():
         gc.disable()
         fleet = Fleet(world, Layout(sites=1, boot_ms=options.boot_ms, **hosts)).start()
         if options.agent_a_host:
-            give_each_host_an_agent(fleet)
+            give_each_host_an_agent(fleet, with_disks=True)
         limits = {"instances": 10**5, "cores": 10**6, "ram": 10**9}
         tenants = [fleet.new_tenant(f"tenant-{n}", **limits) for n in range(TENANTS)]
         run(fleet, tenants, options.per_s, 2)

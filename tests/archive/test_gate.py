@@ -67,6 +67,17 @@ def test_a_site_that_reaches_one_host_goes_on_with_one_archive(make_rack):
     assert len(site.wait_s_for(last, site.launch_on(last))[1]) == 2
 
 
+@pytest.mark.parametrize("left", [1, 2])
+def test_many_hosts_that_fall_silent_at_once_hold_the_rest_up_only_briefly(make_rack, left):
+    site = make_rack(30)
+    sound = [host for host in site.rack if host not in site.holders()][-left:]
+    for host in site.rack:
+        if host not in sound:
+            host.agent.pause()
+    wait_s, holders = site.wait_s_for(sound[0], site.launch_on(sound[0]))
+    assert (wait_s < PATIENCE_S, holders) == (True, sound)
+
+
 def test_a_lone_host_stores_an_order_before_it_obeys(make_rack):
     site = make_rack(1)
     (host,) = site.rack

@@ -109,7 +109,7 @@ def test_a_changed_archive_is_refused(make_rack):
 def test_a_nodes_new_key_can_soon_read_all_of_it(make_rack):
     site = make_rack(2)
     fleet, new_key = site.fleet, signing_key("a new key")
-    keys = (new_key.public_key().public_bytes_raw(),)
+    keys = new_key.public_key().public_bytes_raw(), bytes(32)  # The second is no key at all.
     for node in fleet.nodes(SITE):
         topology = node.program.homes.topology
         group = topology.group(SITE)

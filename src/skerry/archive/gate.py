@@ -189,14 +189,17 @@ class Gate:
             self._forget(holder)
         has_room = len(self._streams) < MOST_HOLDERS
         expects = has_room and self._expects_holders()
-        for holder, stored in list(self._offers.items()) if has_room else ():
+        # The one that was heard last is the likeliest to be alive.
+        for holder in (
+            sorted(self._offers, key=self._heard_at.__getitem__)[::-1] if has_room else ()
+        ):
             if holder in self._streams or len(self._streams) == MOST_HOLDERS:
                 continue
             if now - self._heard_at[holder] >= SPARE_SILENT_S:
                 self._forget(holder)
-            elif not expects or self._takes_any(now) or source.passes_through(stored):
+            elif not expects or self._takes_any(now) or source.passes_through(self._offers[holder]):
                 self._streams[holder] = stream = Stream(source)
-                stream.hear(stored)
+                stream.hear(self._offers[holder])
                 if not stream.held.is_whole or stream.held.readers != source.sealer.readers:
                     self._call_now(holder, now)
         archives = self.archives

@@ -8,6 +8,7 @@ that leader signs, and which gives the key to the group's nodes and the fleet's 
 So a piece costs no signature, and its holder can neither read nor alter it.
 """
 
+from contextlib import suppress
 from typing import Annotated
 from zlib import crc32
 
@@ -118,8 +119,10 @@ class Sealer:
         own = X25519PrivateKey.from_private_bytes(secret_bytes(KEY_BYTES))
         public_key, sealed = own.public_key().public_bytes_raw(), {}
         for reader in readers:
-            wrapper = _wrapper(own.exchange(public_form(reader)), public_key, reader)
-            sealed[reader] = wrapper.encrypt(_ONCE, key, None)
+            # A member's key that is no sound point opens nothing, and must not stop the archives.
+            with suppress(ValueError):
+                wrapper = _wrapper(own.exchange(public_form(reader)), public_key, reader)
+                sealed[reader] = wrapper.encrypt(_ONCE, key, None)
         statement = _encode(_Statement(self.run, public_key, sealed))
         signature = network.key.sign(_PURPOSE + statement)
         self._preface = _encode(_Preface(statement, self.credential, signature))
