@@ -53,6 +53,12 @@ So most of the gain is from stamps and fixed bounds. The grid matters only with 
 While eight projects a second were made, the fleet sent 7,218 requests a second. At two or three a second, sites stated a median age of 1.9 s and at most 2.8 s, and 2.9 s with three regions dead.
 A change was at most 1.4 s late, and none of 47,800 ages was too young.
 
+With 250 simulated regions of one node and one site each, a quiet region's leader woke 87 times a second, and a site's leader got 174 bytes a second.
+With 25 of them dead, the fleet's requests rose from 9,130 a second to 10,861. Sites stated ages of at most 2.7 s, and none of 382,500 was too young.
+
+A fleet of 1,000 real sites, which also had fewer links, then used 34 cores when empty. Making 46 projects a second caused no storm, but took 45 cores at the sites and 100 MB a second.
+That run took changes twice a beat.
+
 On real processes, with OpenSSL 3.6, 24 sites and 12 regions shared three cores with other work. So these are rough, and each is one run but for the start.
 The regions were stopped for 10 s while the fleet had two cores.
 

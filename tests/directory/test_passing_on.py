@@ -223,10 +223,12 @@ def signed_by(network, rows):
     [("none", "newer"), ("alters", "old"), ("signs", "old"), ("revoked", "old"), ("skips", "old")],
 )
 def test_a_stolen_keeper_can_only_hold_changes_back(make_fleet, monkeypatch, lie, shown):
-    honest = passing_on.PassingOn._confirmed_past
+    honest, regions_network = passing_on.PassingOn._confirmed_past, None
 
     def stolen(self, reader, cursor):
         rows = honest(self, reader, cursor)
+        if regions_network is None:  # A site may ask while the fleet starts.
+            return rows
         forged = [replace(row, statement=row.statement.replace(b"new", b"bad")) for row in rows]
         return {
             "none": rows,

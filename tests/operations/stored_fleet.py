@@ -17,7 +17,7 @@ from unittest.mock import patch
 
 import msgspec
 
-from simulation.fleet import Fleet, Layout
+from simulation.fleet import PASSWORD, Fleet, Layout
 from simulation.fleet.client import COMPUTE, IMAGE_ID, Client
 from simulation.world import World
 from skerry.agent.fake import FakeHypervisor, Faults
@@ -67,7 +67,7 @@ def make(path: Path, records: Path) -> None:
             _leave_other_states(fleet.start())
         tenants = _spread_quota(fleet)
         built = _build(fleet)
-        facts = _use(fleet) | {"format": FORMAT_VERSION, BUILDER: built}
+        facts = _use(fleet) | {"format": FORMAT_VERSION, BUILDER: built, "password": PASSWORD}
         _leave_a_limit_pending(fleet, tenants["pending"])
         operator = fleet.operator
         backup = operator.run(download_backup(operator.runtime, operator.program.rpc, SITE))

@@ -8,7 +8,6 @@ import msgspec
 import pytest
 
 from simulation.fleet import Fleet
-from simulation.fleet.fleet import PASSWORD
 from simulation.world import World
 from skerry.agent.fake import FakeHypervisor
 from skerry.agent.record import FILE_NAME
@@ -43,6 +42,11 @@ each_release = pytest.mark.parametrize(
 
 def stored_guests(archive, site):
     return msgspec.json.decode(archive.read(f"{site}/guests.json"), type=dict[str, list[Guest]])
+
+
+def password_in(facts):
+    """Data sets from 0.9.0 on state it."""
+    return facts.get("password", "a simulated password")
 
 
 def put_disk_back(node, archive):
@@ -167,7 +171,7 @@ def test_a_stored_fleet_shows_what_it_did_and_goes_on(world, path, from_backup):
         world.run_for(facts["now"])
         fleet = open_fleet(world, archive, from_backup)
 
-    admin = fleet.anonymous.login("admin", PASSWORD, "admin")
+    admin = fleet.anonymous.login("admin", password_in(facts), "admin")
     for url, stored in facts["views"].items():
         view = stored if BUILDER in facts else as_shown_today(stored)
         assert cut_to(view, with_launch_time_like(view, admin.get(url).expect(200).json)) == view
@@ -175,7 +179,7 @@ def test_a_stored_fleet_shows_what_it_did_and_goes_on(world, path, from_backup):
         assert fleet.operator.run(HostAdmin(fleet.operator.program).cross_check(None, site)) == []
 
     servers = facts["servers"]
-    tenant = fleet.anonymous.login(TENANT, PASSWORD, TENANT)
+    tenant = fleet.anonymous.login(TENANT, password_in(facts), TENANT)
     if unsigned := facts.get("token"):
         assert b"upgrade" in dataclasses.replace(tenant, token=unsigned).list().expect(401).body
     assert {row["id"] for row in tenant.list().expect(200).json["servers"]} == {*servers.values()}
@@ -201,7 +205,7 @@ def test_stored_networks_sets_images_and_usage_are_whole(later_world, from_backu
         fleet = open_fleet(later_world, archive, from_backup)
 
     later_world.run_for(60)  # In which a set would have begun to roll.
-    tenant, built = fleet.anonymous.login(BUILDER, PASSWORD, BUILDER), facts[BUILDER]
+    tenant, built = fleet.anonymous.login(BUILDER, password_in(facts), BUILDER), facts[BUILDER]
     for url, view in built["views"].items():
         for server in view.get("tenant_usage", {}).get("server_usages", ()):
             del server["uptime"]
@@ -222,11 +226,12 @@ def with_quotas():
 @pytest.mark.parametrize("path", list(with_quotas()), ids=lambda path: path.stem)
 def test_every_stored_limit_is_still_exact(later_world, path, site, from_backup):
     with zipfile.ZipFile(path) as archive:
-        later_world.run_for(json.loads(archive.read("facts.json"))["now"] + 10)
+        facts = json.loads(archive.read("facts.json"))
+        later_world.run_for(facts["now"] + 10)
         fleet = open_fleet(later_world, archive, from_backup)
 
     for name, (_, limit, used) in QUOTAS.items():
-        tenant = fleet.anonymous.login(name, PASSWORD, name)
+        tenant = fleet.anonymous.login(name, password_in(facts), name)
         quota = tenant.get(f"/fleet/v1/quotas/{tenant.project_id}").expect(200).json
         assert (quota["enforced"]["cores"], quota["used"]["cores"]) == (limit, used)
         old = [row["id"] for row in tenant.list().expect(200).json["servers"]]
