@@ -22,6 +22,10 @@ These are a lone life's bytecodes. The simulator has no TLS, so the link's were 
 | A write waits for a [party](parties.md), and a follower is answered before the entry is applied | about +700 |
 | [Reflexes](reflexes.md) | +400, and −430 for each status read |
 
+**A slow commit made more work.** Counts on real processes showed the witnesses' steward at work in a lone life, which the simulator's did not. A commit that took over 5 ms
+made the leader tick, to ask the followers that it had spared. But a site that awaits every replica has spared none. Its first tick now comes when one could be a laggard.
+With syncs of 7 to 12 ms in the simulator, a life at the site's nodes fell from 67,200 bytecodes and 56 wake-ups to 53,600 and 49, which is what it costs with quick disks.
+
 Answering a follower first gained 3 to 4% of a lone launch in a prototype. We did not time it again by itself.
 
 A prototype also remembered each resolved flavor and image. The dearest part of resolving was a search of flavors by name, which only a 404 needs. So a launch now reads

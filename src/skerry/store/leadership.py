@@ -87,7 +87,7 @@ class Leadership:
         # A majority has this index, and whichever awaited replica lacks it by then is a laggard.
         self._held_index, self._held_until = 0, math.inf
         self._awaited: list[Follower] = []
-        self._awaits_itself = False
+        self._awaits_itself = self._awaits_every_voter = False
         self._voters: list[Follower] = []
         self._others_needed = 0
         self._round = self._probed = 0
@@ -290,7 +290,9 @@ class Leadership:
             return
         self._round += 1
         if log.commit < log.last and not self._asks_everybody and self.hedge_at == math.inf:
-            self.hedge_at = now + self._timing.hedge_s
+            # With nobody left to ask, the tick serves only to notice a laggard.
+            may_wait = self._awaits_every_voter and self._held_until == math.inf
+            self.hedge_at = now + (self._timing.laggard_s if may_wait else self._timing.hedge_s)
         for follower in self.followers.values():
             is_needed = (
                 follower.is_eager or follower.is_awaited or follower is successor
@@ -355,6 +357,7 @@ class Leadership:
         self._awaited = [follower for follower in self.followers.values() if follower.is_awaited]
         self._awaits_itself = self._stable.name in awaited
         self._voters = [follower for follower in self.followers.values() if follower.is_voter]
+        self._awaits_every_voter = all(follower.is_awaited for follower in self._voters)
         self._others_needed = config.quorum - (self._stable.name in config.voters)
         self._ask_everybody()
 
