@@ -7,9 +7,10 @@ sites cannot take from each other for ever.
 
 import logging
 import math
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from itertools import chain
 
 from msgspec.structs import astuple
 
@@ -28,6 +29,8 @@ GAP_S = 0.08
 GAP_S_PER_SITE = 0.001
 # After a round that has every depot read its region.
 POOLED_GAP_S = 0.25
+# Every depot's answer changes every tally, so ended rounds are judged again only this often.
+POOLED_JUDGE_S = 0.1
 MAX_OPEN, MAX_UNDECIDED = 3, 8
 STRETCH = 4
 # While holders seem to have this many times the need, a round recalls only that, from the richest.
@@ -86,7 +89,7 @@ class Census:
         self._blamed: list[str] = []
         # When each group was first asked since it last answered.
         self._asked_at: dict[str, float] = {}
-        self._next_at = -math.inf
+        self._next_at = self._judge_at = -math.inf
         self._failures, self._failed_at = 0, -math.inf
         self._patience_s, self._logged_at = PATIENCE_S, -math.inf
         self._wide_at, self._healed_at = -math.inf, math.inf
@@ -145,9 +148,11 @@ class Census:
         self._to_read = {}
         if self._rounds:
             self._fund(pool, now, send)
-        for round_ in self._undecided:
-            if round_.tally.total != round_.judged:
-                self._judge_again(round_, send)
+        if now >= self._judge_at or (self._rounds and self._is_over(self._rounds[0], now)):
+            self._judge_at = now + POOLED_JUDGE_S * self._picture.is_pooled
+            for round_ in self._undecided:
+                if round_.tally.total != round_.judged:
+                    self._judge_again(round_, send)
         while self._rounds and self._is_over(self._rounds[0], now):
             self._conclude(self._rounds.pop(0), now, send)
         if self._uncounted and len(self._rounds) < MAX_OPEN and now >= self._next_at:
@@ -186,8 +191,9 @@ class Census:
         room = None if depots else picture.room()
         least = sum(needs, NOTHING).at_most(ONE_OF_EACH) or ONE_OF_EACH
         has_room = self._failures or _may_fit(least, room)
-        wants = (want for asker in self._askers.values() for want in asker.wants)
-        recall = sum(needs, NOTHING).at_least(sum(wants, NOTHING)) if has_room else NOTHING
+        wants = Counter(chain.from_iterable(asker.wants for asker in self._askers.values()))
+        wanted = sum((want * count for want, count in wants.items()), NOTHING)
+        recall = sum(needs, NOTHING).at_least(wanted) if has_room else NOTHING
         parts = self._parts_of(recall)
         if parts and not self._failures:
             # Such a round can pay launches. It reads too little to refuse any.
@@ -247,6 +253,9 @@ class Census:
     def _fund(self, pool: Size, now: float, send: Send) -> None:
         for site, asker in self._askers.items():
             if site == self._picture.centre:
+                continue
+            # A depot's wants are many, but of few sizes.
+            if not any(map((pool + asker.idle).covers, set(asker.wants))):
                 continue
             amount, unmet = NOTHING, []
             for want in asker.wants:
@@ -310,7 +319,7 @@ class Census:
         tally, is_short = round_.tally, False
         for site, asker in list(self._askers.items()):
             room = tally.room(site)
-            may_fit = any(_may_fit(want, room) for want in asker.wants)
+            may_fit = any(_may_fit(want, room) for want in set(asker.wants))
             is_short |= may_fit
             is_in_a_round = any(site in later.tally.tickets for later in self._rounds)
             if may_fit and asker.ticket and not (is_in_a_round or self._silent):
@@ -329,6 +338,6 @@ class Census:
         taken, round_.judged = tally.total - round_.judged, tally.total
         for site, asker in self._askers.items():
             if site in tally.tickets and (room := tally.room(site)) is not None:
-                before = room + taken
-                if any(_may_fit(want, before) and not _may_fit(want, room) for want in asker.wants):
+                before, after = (room + taken).at_least(NOTHING), room.at_least(NOTHING)
+                if any(before.covers(want) and not after.covers(want) for want in set(asker.wants)):
                     send(site, replace(tally.verdict(site, self._blamed), is_pursued=True), True)

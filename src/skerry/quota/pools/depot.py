@@ -18,7 +18,7 @@ MEETING_S = 0.3
 READING_S, MOST_RELAYED = 0.3, 8
 # For so long after a count, rights are scarce and the next count will find its waiting launches.
 # So it pauses between asks, or every launch would be the centre's work again.
-SCARCE_S, PAUSE_S = 0.8, 0.25
+SCARCE_S, PAUSE_S = 2.0, 0.25
 # It tells the centre of its load after so many of its customers' notes.
 NOTES_A_REPORT = 16
 
