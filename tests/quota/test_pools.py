@@ -128,7 +128,10 @@ def test_a_region_launches_on_without_its_depot(fleet, giant):
 
 @pytest.mark.slow
 @pytest.mark.timeout(600)
-def test_a_burst_does_not_make_a_giant_on_300_modelled_sites_collapse():
+@pytest.mark.parametrize(
+    "load", ["--kind=shock", "--kind=over --seed=203 --seconds=15"], ids=["a burst", "its limit"]
+)
+def test_a_giant_on_300_modelled_sites_does_not_collapse(load):
     check = Path(__file__).parents[2] / "experiments/quota/collapse"
-    done = subprocess.run([check], capture_output=True, text=True)
+    done = subprocess.run([check, *load.split()], capture_output=True, text=True)
     assert done.returncode == 0, done.stdout + done.stderr
