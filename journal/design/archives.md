@@ -125,7 +125,7 @@ For a hub, the parent is one more holder. `Stream`, `ArchiveFiles` and `Gate` kn
 ## Wrong guesses
 
 - An archive's first piece made the agent's first news come earlier. That started the 2 s between saves of `.seen`, so a host that restarted just after its first boot was refused as an old copy by a restored
-  site. Any heartbeat could do the same. A save with no step in it no longer holds back the next step's.
+  site. 0.8.0 did the same to a host that restarted within 2 s of any step, on 5 of 6 seeds of one test. A quiet host now saves each step at once. A busy one still has that window.
 - The library's HPKE draws its own random numbers, so a simulated seed no longer replayed byte for byte. A run's key is now sealed with X25519, HKDF and AES-GCM, from the runtime's numbers.
 - A new leader waited 8 s for the old holders before it took new ones, and the gate's patience also ended at 8 s. So with most holders away, orders passed on one archive although a sound host was in reach.
   The model has no clocks, and the `hosts` scenario loses too few hosts at once. `tests/archive/test_storm.py` showed it on 16 of 120 seeds. A host in reach is now awaited for as long as it makes progress, and is taken after 0.5 s if an order waits.

@@ -13,6 +13,7 @@ from contextlib import suppress
 import msgspec
 
 from skerry.runtime import Runtime
+from skerry.runtime.budget import Budget
 from skerry.runtime.disk import Disk
 
 log = logging.getLogger(__name__)
@@ -20,6 +21,8 @@ log = logging.getLogger(__name__)
 # In the agent's data directory. No host can have this name.
 DIRECTORY = ".seen"
 SAVE_GAP_S = 2.0
+# So many steps are saved at once, or an agent that restarts just after one passes for an old copy.
+PROMPT_SAVES_PER_S, PROMPT_SAVES = 0.1, 16
 
 
 class Witness:
@@ -59,6 +62,7 @@ class Witness:
             self._has_news.set()
 
     async def _keep_saving(self, disk: Disk) -> None:
+        prompt_saves = Budget(self._runtime.clock, PROMPT_SAVES_PER_S, PROMPT_SAVES)
         while True:
             await self._has_news.wait()
             self._has_news.clear()
@@ -71,10 +75,9 @@ class Witness:
             except OSError as error:
                 log.debug("cannot save the revision that %s last showed: %s", self._site, error)
                 self._has_news.set()
-            if has_step:
+            if has_step and not prompt_saves.take():
                 await asyncio.sleep(SAVE_GAP_S)
                 continue
-            # News without a step, such as a piece of the archive, must not hold back the next one.
             with suppress(TimeoutError):
                 async with asyncio.timeout(SAVE_GAP_S):
                     await self._has_new_step.wait()

@@ -6,7 +6,7 @@ from contextlib import suppress
 
 from msgspec import Struct
 
-from skerry.compute.site.settings import doubted_hosts
+from skerry.compute.site.settings import doubted_hosts, unheard_hosts
 from skerry.mapper import Homes
 from skerry.models.hosts import Host
 from skerry.models.servers import Shape
@@ -162,7 +162,9 @@ class Reporter:
         waits = awaited(local)
         if group.kind == "region":
             return GroupReport(members, awaited=tuple(waits))
-        if doubted := doubted_hosts(local, group.name):
+        # A restore reboots the nodes too, but that is not why the site waits for those hosts.
+        unheard = set(unheard_hosts(local))
+        if doubted := [name for name in doubted_hosts(local, group.name) if name not in unheard]:
             waits.append(Wait("last writes before a power cut", tuple(doubted)))
         hosts = local.query(Host).all()
         listed = tuple(hosts) if ask.with_hosts else ()
