@@ -239,6 +239,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [What the fixes of 0.6.0 cost](design/figures-of-0.6.0.md)
 - [What 0.7.0 gained and cost](design/figures-of-0.7.0.md)
 - [Checking 0.8.0 from outside](design/check-of-0.8.0.md)
+- [Checking 0.9.0 from outside](design/check-of-0.9.0.md)
 
 ## Operating it
 

@@ -1,0 +1,66 @@
+# Checking 0.9.0 from outside
+
+**Result.** No run lost an acknowledged write, made a twin, passed a quota, gave a false 403, lacked an audit entry, understated an age, or honoured ended access for 5 s at a connected site.
+The runs found two faults of service, both now fixed, and one that is open. One run failed for a known bug of the checker. A model that wrote none of the checked code ran them.
+
+- [An upgraded site heard no region of 0.8.0](../bugs/upgraded-site-heard-no-old-region.md). Fixed in `bd3bf616`.
+- When 39 of 40 hosts fell silent, the last one's guests waited 15.8 s, where the manual said 8 s. The gate tried dead spares six at a time. Fixed in `bdd9b0a4`.
+- **Open at `2206ce5d`:** if all hosts but one take 1.5 s a sync, they take turns at failing to keep an archive, and orders wait meanwhile. In the simulator that is 8.2 s with 40 hosts, again after each rest, and 17 s with 100.
+  To see it, set `drive.sync_s = (1.5, 1.5)` on all but one host of `make_rack(100)`, and launch on that one. A host could offer again only once opening its archive is prompt.
+
+Every run had four cores whose median idle share was at most 7%, so none says anything about the promises of time. All of them came before the release's last fixes.
+
+## `verification/record`
+
+| Commit | Seed | Options | Calls | Verdict |
+|---|---|---|---|---|
+| `1e2af233` | 97914508 | `minority`, 3 sites, `--hosts 6 --hot 24` | 48,002 | Held |
+| `8c165ed8`* | 971340294 | `all`, 4 sites, 3 regions, `--hosts 6 --hot 10` | 44,701 | Held |
+| `04e2ed1e` | 403150678 | `disks`, 3 sites, `--replicas 5 --hot 12` | 27,384 | Held |
+| `cc672f82` | 426849908 | `site_restore`, 3 sites, `--hosts 6 --hot 6` | 35,172 | Held |
+| `2206ce5d` | 216127397 | `leaders`, 3 sites, `--hosts 6 --hot 40` | 42,181 | Held |
+| `2206ce5d` | 498429942 | `full_disks`, 3 sites, `--hosts 6 --hot 8` | 29,156 | **Broken:** one "a guest runs twice" |
+
+The last is [the checker's replay of a host's record](../bugs/checker-replays-a-hosts-record.md). The guest stopped on its old host 143 ms before it started on the new one, and a copy of the record
+with each hypervisor's line taken once holds. The second and fifth runs also noted seven 503s of ports and floating addresses that no fault excuses, each after about 7 s. They were not traced.
+
+\* With the C module of `1e2af233`, by mistake, so links confirmed no read by reflex.
+
+## Bursts, pools and upgrades
+
+A separate client, which is not in the repository, sent up to 24 launches at once to one node, and raced keyed repeats through others. One tenant wanted more than its quota. Another never did, so any 403 of its would be false.
+Each 202 and 204 was then looked for in the audit files. Other clients ended access and tried the token at every node, and checked the ages of lists of servers and flavors.
+
+| Commit | Seed | Run | Verdict |
+|---|---|---|---|
+| `1e2af233` | 89275231 | 24 kills, pauses, reboots and hand-overs | Held. Half of the receipts were of parties, and 47 replies had only a receipt. |
+| `bd3bf616` | 247856740 | 39 faults, with cuts and power cuts | Held. One token worked for 10.6 s at a site that was cut for all but the last second of that. |
+| `cc672f82` | 171035102 | Five replicas, up to four slow disks, and a dead leader | Held. Writes resumed within 7.7 s when a disk of 1.5 s had to vote. |
+| `bd3bf616` | 43096251 | Pools: 6 sites, 3 regions, 33 faults | Held. Pooling was made to begin at 12 notes from one site for each depot. |
+| `cc672f82` | 233225516 | The same, with 38 faults | Held |
+| `dd775400` | 53479755 | An upgrade from 0.8.0 in steps, with old agents and frozen regions | Lost nothing, but **upgraded sites named healthy regions.** |
+| `8c165ed8`* | 461421210 | Only lists of flavors, during such an upgrade | **Showed the same** in every list of an upgraded site. |
+| `03935c12` and the fix | 59518136 | The same | Only a frozen region was named. |
+| `04e2ed1e` | 544387805 | The loaded upgrade, in other steps | Held, and only a frozen region was named. |
+| `dd775400` | 835177210 | Ended access with one or two of three regions down | Held |
+| `8c165ed8`* | 336078506 | Ended access while sites and regions run different releases | Held, apart from the named regions |
+| `bd3bf616` | 763008748 | The same, with old and new regions down | Held |
+| `04e2ed1e` | 159503113 | Ended access in a grid of ten regions, with up to four down | Held. The latest use was after 0.8 s. |
+
+## The gate
+
+Each host had its own agent. Guests were launched on one sound host, and the table has the longest wait for ACTIVE, in seconds.
+
+| The other hosts | 2 hosts | 8 hosts | 40 hosts | 40 hosts, fixed |
+|---|---|---|---|---|
+| Commit | `dd775400` | `dd775400` | `cc672f82` | `2206ce5d` |
+| Seed | 156776182 | 913882865 | 455155869 | 627338380 |
+| Killed, or with full disks | 0.1 | 0.1 | | |
+| Frozen | 2.7 | 5.2 | **15.8** | 5.3 |
+| Frozen, and 3 s later the leader dies | 8.7 | | | 12.2 |
+| Frozen in a cut, and 3 s later all nodes restart | 8.7 | 12.1 | | |
+| 0.9 s a sync | 1.9 | 1.7 | | 1.7 |
+| 1.5 s a sync | 1.1 | 2.1 | | 8.8 |
+
+A new leader begins its 8 s anew, so waits add up. 0.8.0 booted in 0.1 s beside a frozen host (seed 656171082). In both releases, a fake host whose own disk is full boots nothing until its agent is started again.
+The row for frozen hosts at 2 and 8 comes from seeds 1071837855 and 114286813. Those two runs were stopped, as their script never woke the frozen agents.
