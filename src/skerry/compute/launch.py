@@ -10,6 +10,7 @@ from skerry.compute import attachments
 from skerry.compute.attachments.interface import SiteFacts
 from skerry.compute.attachments.pins.books import require_private_for_nics
 from skerry.compute.attachments.ports import ways_out
+from skerry.compute.attachments.ports.late import LateNics
 from skerry.compute.claims import host_named
 from skerry.compute.idempotency import keys
 from skerry.compute.launching.drivers import RunsOn
@@ -27,7 +28,7 @@ from skerry.compute.steps.stage import guest_of, hold_for
 from skerry.identity import Tokens
 from skerry.identity.sealing import Sealed
 from skerry.images import vouchers
-from skerry.mapper import Homes, Procedure, Transaction
+from skerry.mapper import Homes, Procedure, Transaction, replace
 from skerry.mapper.schema import encode_record
 from skerry.models.filters import DEFAULT_GROUP
 from skerry.models.hosts import Host
@@ -120,7 +121,7 @@ class Launches:
         self, homes: Homes, tokens: Tokens, quota: SiteQuota, scheduler: Scheduler
     ) -> None:
         self._tokens, self._quota, self._scheduler = tokens, quota, scheduler
-        self._site = homes.site
+        self._site, self._late = homes.site, LateNics(homes, tokens)
         self._site_number = homes.topology.group(homes.site).number
         homes.serve_write(LAUNCH, self.launch_once, any_node)
         homes.let_share(LAUNCH)
@@ -225,6 +226,11 @@ class Launches:
             except NoCapacity as refusal:
                 (name,), offers = self._with_outlets(tx, site, launch, need, refusal)
                 host = host_named(tx, name)
+            except Unavailable as refusal:
+                if stamp or not self._late.may_wait(tx, site, order, host, refusal):
+                    raise
+                bare = replace(order, nics=(), wants_address=False)
+                offers = attachments.offer(tx, site, bare, launch.flavor, [host.name])
             self._quota.spend(tx, owner.project_id, size)
             server_id = new_id(self._site_number, tx.now_ms, tx.random)
             servers = [
@@ -322,7 +328,12 @@ class Launches:
         )
         members.note(tx, server)
         server = tx.add(silence.marked(tx, attachments.reserve(tx, server, offers)))
-        hold_for(tx, host, server, server.flavor, guest_of(server, CREATING.operation, "running"))
+        if order.nics and not server.ports:
+            self._late.add(tx, server, order, launch.token)
+            hold_for(tx, host, server, server.flavor, None)
+        else:
+            guest = guest_of(server, CREATING.operation, "running")
+            hold_for(tx, host, server, server.flavor, guest)
         if has_setup:
             setup = GuestSetup(server_id=server.id, user_data=order.user_data)
             tx.put(setup, public_key=launch.public_key, sealed_password=sealed)

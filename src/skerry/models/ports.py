@@ -113,6 +113,19 @@ class PortRow(Record, kw_only=True, frozen=True):
     server_id: str = ""
 
 
+@model("late_nic", home="site", key=("server_id",), indexes=[("project_id",)])
+class LateNic(Record, kw_only=True, frozen=True):
+    """Its server has room and quota. Its host is told nothing until this NIC has an address."""
+
+    server_id: str
+    project_id: str
+    nic: NicOrder
+    # Of the project's plan, as the launch's endpoint knew it.
+    version: int
+    # The launch's, sealed to the site's nodes. The region grants addresses only for a member.
+    token: dict[bytes, bytes]
+
+
 @model("port_trail", home="site", key=("id",), indexes=[("project_id",)])
 class Trail(Record, kw_only=True, frozen=True):
     """Where a moved port is, as the site's copy of its project's plan has it."""

@@ -27,6 +27,7 @@ from skerry.models.plans import (
     Share,
     Use,
 )
+from skerry.models.ports import LateNic
 from skerry.net.topology import Identity
 from skerry.networks import edits, protocol, shares
 from skerry.networks.allowances import has_room, idle_in, is_low, limit_of, with_more
@@ -432,6 +433,8 @@ class Copier:
     async def _see_to(self, project_id: str) -> None:
         """Only its first try takes a turn, so a silent region holds up no other's projects."""
         backoff = Backoff(self._homes.runtime.random, 0.2, 2.0)
+        if self._homes.local.query(LateNic).where(project_id=project_id).first():
+            await asyncio.sleep(PAUSE_S / 4)  # The exchange that asks for its address goes first.
         async with self._turn(project_id):
             pass  # A request's exchange may be under way, and leave nothing to do.
         async with self._first_tries:

@@ -252,7 +252,7 @@ class PlanHome:
             fits_again = any(free(kind, stored) < 0 <= free(kind) for kind in ALLOWED_KINDS)
             if has_come_back or fits_again or has_ports != names_in(tx, project_id).has_ports:
                 plan, _ = self._store(tx, project_id, plan)
-            elif has_moves:
+            elif has_moves or grants.is_no_longer_roomy():
                 parties = moves.parties(topology, unmoved, plan.moved)
                 plan, _ = self._store(tx, project_id, plan, only_for=parties)
         news = None if plan.version == statement.version else plan
@@ -317,7 +317,7 @@ class PlanHome:
         )
         plan = replace(plan, version=version, is_cut_evenly=fleet_uses(tx, V0_9))
         size += storage.save(tx, StoredPlan(project_id=project_id, plan=plan, closes_since=since))
-        names = replace(names, quiet=(version, old.edited_at) if only_for else (0, 0))
+        names = replace(names, quiet=(version, old.edited_at) if only_for is not None else (0, 0))
         logged = log.append(tx, self._origin, NetworkNames, (project_id,), without_parts(names))
         return plan, size + len(logged or b"")
 
@@ -325,6 +325,7 @@ class PlanHome:
         self, reader: Reader, project_id: str, plan: Plan, renames: bool = False
     ) -> NetworkNames:
         digest, old = digest_of(plan), find_names(reader, project_id)
+        joins = {join.site: join for join in self._joins(reader, project_id)}
         earlier = (each for each in digests_in(old) if each != digest)
         names = NetworkNames(
             sequence=plan.version,
@@ -336,8 +337,8 @@ class PlanHome:
             limits=plan.limits,
             digest=digest,
             earlier_digests=tuple(earlier)[:DIGESTS_KEPT],
-            marks=remains.marks_of(plan),
-            has_ports=any(join.has_ports for join in self._joins(reader, project_id)),
+            marks=remains.marks_of(plan, Grants(plan, joins).roomy()),
+            has_ports=any(join.has_ports for join in joins.values()),
             port_sites=moves.sites_in(self._homes.topology, plan),
             has_parts=bool(old and old.has_parts),
             quiet=old.quiet if old else (0, 0),

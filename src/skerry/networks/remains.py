@@ -30,14 +30,20 @@ _SWITCHES = ("is_up", "has_security", "has_dhcp", "has_gateway", "has_snat")
 _FIXED = ("router_id", "subnet_id", "network_id", "cidr", "number", "mtu", "hints")
 
 
-def marks_of(plan: Plan) -> bytes:
+def marks_of(plan: Plan, roomy: Iterable[str] = ()) -> bytes:
+    """Those networks get a further one, which lets a launch on them wait for its address."""
     of_items = (
         _mark(item, switch)
         for item in plan.items.values()
         for switch in ("", *_SWITCHES)
         if not switch or getattr(item, switch, False)
     )
-    return b"".join((*of_items, *map(_mark_of, plan.moved), *_marks_for_ports(plan).values()))
+    others = map(_mark_of, (*plan.moved, *((key, "roomy") for key in roomy)))
+    return b"".join((*of_items, *others, *_marks_for_ports(plan).values()))
+
+
+def is_roomy(names: NetworkNames, network_id: str) -> bool:
+    return _mark_of((network_id, "roomy")) in _marks_in(names)
 
 
 def gives_same_ports(old: Plan, names: NetworkNames, network_ids: Iterable[str]) -> bool:

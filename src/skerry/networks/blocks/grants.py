@@ -16,6 +16,8 @@ FIRST_BLOCK, FIRST_SHARE = 4, 1 / 1024
 SPARE_SHARE = 1 / 8
 # A network's hinted sites begin with this share between them. Others must not have to ask those.
 HINTED_SHARE = 1 / 2
+# A launch is accepted before it has its address only while the region has so many to grant.
+ROOMY = 64
 
 
 class Grants:
@@ -62,6 +64,23 @@ class Grants:
         if said.blocks_version != self._before[said.site].blocks_version:
             return ()
         return tuple(key for key in subnet_ids if not self._top_up(self._joins[said.site], key))
+
+    def roomy(self) -> list[str]:
+        """The networks on which a new port with any groups is all but sure to be made."""
+        plan = self._plan
+        usual = (n.id for n in plan.all(Network) if n.has_security and not plan.closing)
+        return [key for key in usual if spans.size(self._free(Lack(key))) >= ROOMY]
+
+    def is_no_longer_roomy(self) -> bool:
+        """Whether these grants have taken a network's free addresses below that."""
+        changed = {
+            key
+            for site, join in self._joins.items()
+            if (before := self._before.get(site)) and join.blocks is not before.blocks
+            for key in join.blocks
+        }
+        tight = [Lack(key) for key in changed if spans.size(self._free(Lack(key))) < ROOMY]
+        return any(spans.size(Grants(self._plan, self._before)._free(t)) >= ROOMY for t in tight)
 
     def _top_up(self, join: Join, subnet_id: str) -> int:
         if (subnet := self._plan.find(Subnet, subnet_id)) is None:

@@ -71,7 +71,7 @@ def serve_changes(homes: Homes, tokens: Tokens) -> None:
             _require_takes_nics(tx, caller, server)
         match order:
             case orders.Attach():
-                server = _attach(tx, site, server, order.nic, order.version)
+                server = attach(tx, site, server, order.nic, order.version)
             case orders.Detach():
                 server = _detach(tx, server, order.port_id)
             case orders.Regroup():
@@ -160,9 +160,7 @@ def _require_takes_nics(tx: Transaction, caller: Caller, server: Server) -> None
         raise Conflict(f"The host of instance {server.id} gives no guest a NIC. Nothing was done.")
 
 
-def _attach(
-    tx: Transaction, site: SiteFacts, server: Server, nic: NicOrder, version: int
-) -> Server:
+def attach(tx: Transaction, site: SiteFacts, server: Server, nic: NicOrder, version: int) -> Server:
     if len(server.ports) + bool(server.address) >= MAX_NICS:
         raise Invalid(f"A server has at most {MAX_NICS} NICs. Nothing was done.")
     if nic.port_id:
