@@ -87,6 +87,9 @@ def test_a_cut_site_says_how_old_a_former_name_may_be(fleet, neutron, network, q
     )
     fleet.world.run_for(6)
     assert read()[1]["skerry-unavailable-regions"] == fleet.regions[0]
+    for path in (f"{server_id}/ips", "detail?freshness=true"):
+        headers = fleet.tenant.at(FAR).get(f"/compute/v2.1/servers/{path}").expect(200).headers
+        assert headers["skerry-unavailable-regions"] == fleet.regions[0]
     fleet.heal()
     fleet.world.run_for(10)
     names, headers = read()

@@ -45,6 +45,12 @@ class ShownNames:
             return {AGE: "unknown", SILENT_REGIONS: region}
         return {AGE: "unknown" if silent else str(age_ms)}
 
+    def headers_for_a_list(self, project_id: str) -> dict[str, str]:
+        """Its rows keep their own sites' names, so it says only when those may be old."""
+        if not self._homes.local.row(NetworkNames, project_id):
+            return {}
+        return headers if (headers := self.headers(project_id))[AGE] == "unknown" else {}
+
     def may_have_changed(self, project_id: str) -> bool:
         head = self._homes.local.get(NetworkNames, project_id)
         return bool(head and head.has_renamed)

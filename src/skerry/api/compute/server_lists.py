@@ -146,6 +146,8 @@ async def _list(call: Call, is_detailed: bool) -> Response:
         cursor = cursor or page.end
     if cursor:
         members["servers_links"] = next_link(request, cursor)
+    if is_detailed and page.freshness.unavailable_sites:
+        request.reply_headers |= call.services.shown_names.headers_for_a_list(caller.project_id)
 
     def render(moment: float) -> Response:
         aged = held_up(page, moment)

@@ -78,7 +78,13 @@ def view_for(call: Call) -> ServerView:
 async def fetch(call: Call) -> Server:
     """The path's server, from its home."""
     server = await call.services.compute.show(call.request.caller, call.request.params["id"])
-    return await call.services.shown_names.as_latest(server)
+    return await _with_latest_names(call, server) if has_names(server) else server
+
+
+async def _with_latest_names(call: Call, server: Server) -> Server:
+    server = await call.services.shown_names.as_latest(server)
+    call.request.reply_headers |= call.services.shown_names.headers(server.project_id)
+    return server
 
 
 async def act(call: Call, action: Action) -> Server:
@@ -149,8 +155,7 @@ async def show(call: Call) -> Response:
 
 async def _show_current(call: Call, server: Server) -> Response:
     if has_names(server):
-        server = await call.services.shown_names.as_latest(server)
-        call.request.reply_headers.update(call.services.shown_names.headers(server.project_id))
+        server = await _with_latest_names(call, server)
     row = view_for(call).single(server)
     await _add_for_admin(call, row, server)
     if call.request.query:
