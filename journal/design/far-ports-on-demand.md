@@ -64,11 +64,10 @@ A signed grant would mend only one direction. Each site now reads its maps every
 
 ## What stands in the way
 
-The targets are 1.5 times a plain launch's CPU, twice its bytes, and its p99. We are at about 3.4 and 3.5 times, and the p99 is 155 ms against 36.
+The targets are 1.5 times a plain launch's CPU, and twice its bytes. We are at about 3.4 and 3.5 times. [Late addresses](late-addresses.md) brought the p99 down to a plain launch's.
 
 | Next | Why |
 |---|---|
-| Let a launch be accepted before its address has come | A first launch at a site waits for an exchange, which is the p99. A prototype took that from 244 ms to 2. It needs a sealed token in its row, a restore and a fence that know a server with no guest yet, and a subnet with ample room. |
 | Take moved ports out of the plan, and move one in one exchange | A move takes 1.1 s. One launch in 22 moves its port, and that and its deletion are most of the remaining exchanges, deposits and directory traffic. |
 | Let sites read a plan's additions, and state nothing | An edit still makes each of a project's sites commit at the region. The plan must say since which version a statement is due. |
 | Answer an addition once it is deposited | It waits for the directory's confirmation too. This goes with showing only what the trustees have. |
