@@ -32,6 +32,13 @@ all figures are for each launch. Counts repeat to within a few percent. CPU is t
 
 In the other rows no guest sends anything. The directory's beat arrived between the second and third rows, and saved two frames of its own.
 
+On real processes, `skerry bench --tools --load 0.4` ran once each on six sites of eight hosts, with 1% loss. It had four cores of a machine that was busy with other work, so only the counts are sure.
+
+| | Cores | WAN messages | p99 of a launch that moves no port, ms | A new port, p50; p99 | A launch that moves its port, p50 |
+|---|---|---|---|---|---|
+| Before | 2.85 | 20,473 | 469 | 187; 1,367 | 1,636 |
+| After, with late addresses and that hour's changes to other parts | 1.38 | 14,667 | 143 | 12; 424 | 1,086 |
+
 ## What a tie joins
 
 Only the last was built.
@@ -60,6 +67,7 @@ A signed grant would mend only one direction. Each site now reads its maps every
 ## What failed
 
 - Asking for addresses before the allowance let a hinted site's first request overtake its share of the subnet. It then had two addresses in a cut. Its first request now brings that share.
+- An address can have two meanings for a guest, if its network has an unrouted subnet that overlaps a routed one. We first sought only the unrouted one, and now seek both. The simulator's check had the opposite fault, and demanded ways to unrouted ports.
 - We expected far ports to be nearly all the cost of filters. Half of what remained was hosts working out unchanged projects again.
 
 ## What stands in the way

@@ -101,13 +101,21 @@ def unknown_far_ports(fleet: Fleet) -> list[str]:
 
 
 def _reachable(stores: dict[str, Reader], site: str, by_a_guest: bool = False) -> set[_Port]:
-    store, reached = stores[site], set[str]()
+    """`by_a_guest`, only those that a packet can get to: no router leads to an unrouted subnet."""
+    store, networks, routed = stores[site], set[str](), set[str]()
     for share in store.query(Share):
+        plan = shares.copy_of(store, share.project_id) or Plan()
+        if not by_a_guest:
+            networks |= plan.reached_from(share.blocks)
+            continue
         rows = store.query(PortRow).where(project_id=share.project_id)
-        own = [row.network_id for row in rows if row.server_id] if by_a_guest else share.blocks
-        reached |= (shares.copy_of(store, share.project_id) or Plan()).reached_from(own)
-    rows_at = ((at, r) for at in stores if at != site for r in stores[at].query(PortRow))
-    found = ((at, r) for at, r in rows_at if r.server_id and r.network_id in reached)
+        networks |= (own := {row.network_id for row in rows if row.server_id} & plan.items.keys())
+        routers = filter(None, map(plan.router_of, own))
+        routed |= {subnet.id for router in routers for subnet in plan.subnets_behind(router.id)}
+    rows_at = (
+        (at, r) for at in stores if at != site for r in stores[at].query(PortRow) if r.server_id
+    )
+    found = ((at, r) for at, r in rows_at if r.network_id in networks or r.port.subnet_id in routed)
     return {(at, r.network_id, r.port.address, r.port.groups) for at, r in found}
 
 

@@ -140,6 +140,17 @@ def test_only_hosts_whose_guests_talk_learn_of_each_other(fleet, boot, neutron):
     assert not any(g.site.store.query(k).all() for g in (east, west) for k in (FarSite, FarPage))
 
 
+def test_a_routed_address_is_found_though_an_unrouted_subnet_has_it_too(fleet, boot, neutron):
+    front, back = neutron.network(), neutron.network("back", "192.168.2.0/24")
+    neutron.router(front, back)
+    east, west = boot(EAST, front, talks=False), boot(WEST, back, talks=False)
+    neutron.make("subnet", network_id=front["id"], cidr="192.168.2.0/24", ip_version=4)
+    fleet.world.run_for(3)
+    east.send_to(west.port.nic.address)
+    fleet.world.run_for(3)
+    assert east.reaches() == {west.way}
+
+
 def number_of(guest):
     return int(IPv4Address(guest.port.nic.address))
 

@@ -8,6 +8,7 @@ from collections import defaultdict
 from contextlib import suppress
 from functools import partial
 from ipaddress import IPv4Address, IPv4Network
+from itertools import product
 
 from skerry.compute.agents.sessions import is_agent_of, require_hosts
 from skerry.compute.far_ports import protocol, ties
@@ -47,9 +48,10 @@ class Tying:
         for vni, address in wants.addresses if fleet_uses(local, V0_9) else ():
             block = local.get(MacBlock, vni >> 8)
             plan = block and shares.copy_of(local, block.project_id)
-            if not (block and plan and (key := _network_with(plan, vni & 0xFF, address))):
+            if not (block and plan):
                 continue
-            for host in sorted(wants.hosts):
+            keys = _networks_with(plan, vni & 0xFF, address)
+            for host, key in product(sorted(wants.hosts), keys):
                 sought = self._sought[block.project_id]
                 if len(sought) < MAX_SOUGHT and (host, key, address) not in sought:
                     sought.add((host, key, address))
@@ -141,15 +143,16 @@ class Tying:
             raise Elsewhere("This node does not lead its site.", self._homes.leader)
 
 
-def _network_with(plan: Plan, number: int, address: str) -> str | None:
-    """What that address means to a guest on the network with that number."""
+def _networks_with(plan: Plan, number: int, address: str) -> list[str]:
+    """What that address may mean to a guest on the network with that number.
+
+    A subnet that is not routed may overlap one that is, and the guest may be on neither.
+    """
     if (own := next((each for each in plan.all(Network) if each.number == number), None)) is None:
-        return None
+        return []
     router = plan.router_of(own.id)
     subnets = *plan.subnets_of(own.id), *(plan.subnets_behind(router.id) if router else ())
-    return next(
-        (s.network_id for s in subnets if IPv4Address(address) in IPv4Network(s.cidr)), None
-    )
+    return sorted({s.network_id for s in subnets if IPv4Address(address) in IPv4Network(s.cidr)})
 
 
 def _has(page: FarPage, address: str) -> bool:
