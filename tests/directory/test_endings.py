@@ -6,7 +6,7 @@ import itertools
 import pytest
 
 from simulation.fleet.fleet import PASSWORD
-from skerry.directory import claims, revocations
+from skerry.directory import claims, revocations, ticks
 from skerry.directory.editor import Editor
 from skerry.directory.ending_editor import HOME_PATIENCE_S
 from skerry.directory.placement import hex_id_in, home_of
@@ -196,7 +196,7 @@ def test_a_user_who_loses_one_role_without_its_home_logs_in_with_the_other(fleet
     log_in(fleet).expect(201)
 
 
-def test_a_token_that_0_6_0_signed_under_a_fast_clock_ends_with_its_role(fleet):
+def test_a_token_that_0_6_0_signed_under_a_fast_clock_ends_with_its_role(fleet, monkeypatch):
     roles = fleet.role.removesuffix("member")
     fleet.admin.put(f"{roles}reader").expect(204)
     client = fleet.anonymous.login(fleet.name, PASSWORD, fleet.name)
@@ -204,6 +204,8 @@ def test_a_token_that_0_6_0_signed_under_a_fast_clock_ends_with_its_role(fleet):
     client = dataclasses.replace(client, token=fleet[old.signer].program.tokens.sign(old))
     lose_home(fleet)
     fleet.admin.delete(fleet.role).expect(204)
+    # Once a site has a tick, it refuses such a token whether or not the role has ended.
+    monkeypatch.setattr(ticks, "has_begun", lambda _: False)
     assert statuses(fleet, client) == {401}
 
 

@@ -13,7 +13,7 @@ from simulation.checks.networks import (
 )
 from skerry.compute.far_ports import publisher
 from skerry.compute.far_ports.protocol import CHANGED, READ, TIE, Hint, Interest, Offer
-from skerry.models.far_ports import FarSite
+from skerry.models.far_ports import FarPage, FarSite, ports_in
 from skerry.networks.home import PlanHome
 from skerry.networks.shares import copy_of
 from skerry.runtime.errors import Forbidden
@@ -164,6 +164,34 @@ def test_a_new_port_of_a_wide_network_is_news_only_to_the_sites_that_talk_to_its
         fleet.world.run_for(0.5)
     fleet.world.run_for(1.5)
     assert work["readings"] <= 10 + 2 and count_far_ports(fleet) == 11 + 1
+
+
+def test_a_wide_network_whose_guests_all_talk_holds_up_no_small_one(work, make_fleet):
+    fleet = make_fleet(sites=6, hosts=1)
+    wide, small = Neutron(fleet.new_tenant("wide", instances=20)), Neutron(fleet.tenant)
+    network, pair, busy = wide.network(cidr="10.0.0.0/16"), small.network(), fleet.sites[0]
+    for site in fleet.sites:
+        launch(wide, network, site)
+    for site in fleet.sites[:2]:
+        launch(small, pair, site)
+    talk(fleet)
+    fleet.world.run_for(15)
+    work.clear()
+    for _ in range(10):
+        launch(wide, network, busy)
+        fleet.world.run_for(0.5)
+    # A full reading by every pair, and one for each new port by each site that talks to its host.
+    assert work["readings"] <= 6 * 5 + 10 * 5
+    fleet.world.run_for(6)
+    assert count_far_ports(fleet) == 16 * 5 + 2
+
+    launch(wide, network, busy)
+    fleet.world.run_for(0.6)
+    launch(small, pair, busy)
+    fleet.world.run_for(1.5)
+    store = Site(fleet, fleet.sites[1]).store
+    pages = store.query(FarPage).where(project_id=small.client.project_id)
+    assert sum(len(ports_in(page.ports)) for page in pages) == 2
 
 
 def test_peers_drop_a_site_that_has_left_the_network(fleet, neutron):

@@ -182,13 +182,13 @@ def test_ports_come_from_another_site_in_small_pages(fleet, neutron):
     assert max(sizes) < PAGE_BYTES + 1000
 
 
-@pytest.mark.parametrize("is_edit", [False, True])
-def test_large_records_are_paced_however_many_endpoints_send_them(fleet, is_edit):
-    data, size = base64.b64encode(bytes(22_500)).decode(), 22_500
-    # An edit rewrites all of a set but its user data.
-    bulk = (
-        {"metadata": {f"k{n}": "x" * 250 for n in range(120)}} if is_edit else {"user_data": data}
-    )
+@pytest.mark.parametrize("change", ["new", "small edit", "new user data"])
+def test_large_records_are_paced_however_many_endpoints_send_them(fleet, change):
+    size, is_edit = 22_500, change != "new"
+    data, other_data = (base64.b64encode(byte * size).decode() for byte in (b"\0", b"\1"))
+    # An edit rewrites all of a set but the user data that it leaves alone.
+    metadata = {f"k{n}": "x" * 250 for n in range(120)}
+    bulk = {"metadata": metadata} if change == "small edit" else {"user_data": data}
     server = {"flavorRef": "c1", "imageRef": IMAGE_ID, **bulk}
     clients = [fleet.tenant.through(n) for site in fleet.sites for n in fleet.nodes(site)] * 3
 
@@ -201,10 +201,10 @@ def test_large_records_are_paced_however_many_endpoints_send_them(fleet, is_edit
             begin(c, f"s{n}").result().expect(201).json for n, c in enumerate([fleet.tenant] * 36)
         ]
         fleet.world.run_for(10)
-        urls, small = [f"{SETS}/{m['server_set']['id']}" for m in made], {"min_ready_s": 7}
-        sent = [
-            c.begin("PUT", u, {"server_set": small}) for c, u in zip(clients, urls, strict=True)
-        ]
+        urls, edit = [f"{SETS}/{m['server_set']['id']}" for m in made], {"min_ready_s": 7}
+        if change == "new user data":
+            edit = {"server": server | {"user_data": other_data}}
+        sent = [c.begin("PUT", u, {"server_set": edit}) for c, u in zip(clients, urls, strict=True)]
     else:
         sent = [begin(client, f"s{n}") for n, client in enumerate(clients)]
     statuses = [each.result().status for each in sent]

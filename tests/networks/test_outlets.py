@@ -81,7 +81,7 @@ def test_a_port_with_a_floating_address_needs_none(site, neutron, network):
 
 
 def test_an_attachment_on_a_full_network_is_refused(site, neutron, network):
-    server_id = boot(site, neutron.network(cidr="192.168.7.0/24"))
+    server_id = boot(site, neutron.network(cidr="10.77.0.0/24"))
     leave_free(neutron, 0)
     body = {"interfaceAttachment": {"net_id": network["id"]}}
     reply = site.tenant.post(f"{COMPUTE}/servers/{server_id}/os-interface", body)

@@ -4,16 +4,18 @@ import asyncio
 import shutil
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from skerry.net.topology import Topology
+from skerry.node.version import VERSION
 from skerry.operator.install.enrolment import issue_secret, redeem
 from skerry.operator.install.machine import MachineKeys
 from skerry.operator.install.old_register import OldRegister, refuse_old_register
 from skerry.operator.install.register import Register
 from skerry.operator.install.spreadsheet import read_inventory
-from skerry.operator.repair import removal, replicas
+from skerry.operator.repair import removal, replicas, restarts
 from skerry.operator.repair.crew import Crew
 from tests.node.test_enrolment import EXAMPLE
 
@@ -83,6 +85,23 @@ def test_a_founder_stays_one_until_it_enrols_and_no_longer(crew, change):
     assert enrol(crew, FIRST[0]).founders == FIRST
     asyncio.run(change(crew))
     assert enrol(crew, FIRST[0]).founders == []
+
+
+def test_a_restart_ends_the_wait_for_an_unbuilt_site_that_0_5_0_corrected(crew, monkeypatch):
+    async def upgraded(*_):
+        return {"node": VERSION}
+
+    def is_waited_for():
+        return "oslo" in {site.name for site in Topology(crew.register.groups()).served_sites()}
+
+    asyncio.run(correct(crew))
+    body = msgspec.json.encode(replace(crew.register.group("oslo"), has_enrolled=None))
+    crew.register.db.execute("UPDATE groups SET body = ? WHERE name = 'oslo'", (body,))
+    assert is_waited_for()
+    monkeypatch.setattr(restarts.versions, "of_nodes", upgraded)
+    monkeypatch.setattr(crew, "order_all", lambda *_: asyncio.sleep(0, ({}, {})))
+    asyncio.run(restarts.RollingRestart(crew).run([], 1))
+    assert not is_waited_for()
 
 
 def test_a_copy_from_before_an_agents_enrolment_is_old(crew, tmp_path):
