@@ -56,8 +56,7 @@ def test_a_guest_boots_from_an_upload_and_its_snapshots_boot_at_another_site(mak
     fleet = make_real_fleet(sites=2, hosts=1, driver="libvirt")
     guests = Guests(fleet)
     client = guests.tenant.at(SITE)
-    with (guests.lab.folder.images / IMAGE_FILE).open("rb") as file:
-        image_id = upload(fleet, guests, file)
+    image_id = upload(fleet, guests, (guests.lab.folder.images / IMAGE_FILE).read_bytes())
     server_id = guests.launch(KEEPS_A_FILE, image_id)
     guests.wait_for(server_id, "ACTIVE", "wrote: ")
     note = eventually(lambda: re.search(r"wrote: (.{36})\.", guests.console(server_id)))[1]
