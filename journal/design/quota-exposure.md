@@ -41,6 +41,12 @@ lowered below what a cut site holds still stops the project.
 - With rights spread wider, a lost payment is seldom the centre's own, so its repeat came half a round trip later, after 6.6. A census allows half a second for rights in flight,
   and the round after that now counts from when it read the holders, and not from when it began. Beginning the half second sooner also worked, but broke that allowance.
 
+## Dealing sooner
+
+On real processes, 3 and 20 of 48 projects could not rebuild next door when their region was cut 6 s after their last launch. A centre that found a region overfull waited for its next deal, for up to 10 s. It now deals within 2 s.
+In the event model, 5 of 48 such projects had under half of their spare outside the region after 6 s, and the worst had 31 of 60. Now one has, with 55, and it stays so, since its sites' reports are only rough.
+In one run on real processes, all 48 rebuilt all 60 servers. The modelled p99 of `wide` and `stated` stayed at 107 and 60 ms, on seed 1.
+
 ## What is left
 
 - The centre can have a cut site topped up once before it learns of the cut.
