@@ -1,6 +1,7 @@
 """Measures a node's costs in fleets of three sizes, and fails if one misses its target.
 
-With --allow-known, it fails only if the costs that miss are not exactly those of `NOT_MET_YET`.
+With --allow-known, it fails only if the costs that miss are not exactly those of `NOT_MET_YET`,
+or if one of those passes its cap.
 """
 
 import argparse
@@ -32,15 +33,20 @@ SIZES = (
 MOST_LINKS = {SITE: (35, 35), RELAY: (200, 300), INDEX: (200, 300)}
 # It depends on what else the machine is doing.
 UNCHECKED = "CPU ms a second"
-NOT_MET_YET = {
-    (INDEX, "links"),
+# The costs that miss their target, each with the multiples of the smallest fleet's that it must not
+# pass meanwhile, in the larger fleets that are measured.
+NOT_MET_YET: dict[Cost, tuple[float, ...]] = {
+    (INDEX, "lines for a changed group"): (1.35, 2),
+    (INDEX, "links"): (2.4, 5.6),
+    # It pushes to each part of a split index.
+    (SITE, "WAN messages a second"): (1.35, 2),
     # A region's row and column of the directory's grid grow with the root of the fleet.
-    (RELAY, "lines run a second"),
-    (RELAY, "messages a second when quiet"),
-    (RELAY, "messages a second with a new project a second"),
-    (RELAY, "messages a second as all regions stall for 4 s"),
-    (RELAY, "messages a second after a list at each site"),
-    (SITE, "messages a second as all regions stall for 4 s"),
+    (RELAY, "lines run a second"): (1.25, 4.5),
+    (RELAY, "messages a second when quiet"): (2.4,),
+    (RELAY, "messages a second with a new project a second"): (2.4,),
+    (RELAY, "messages a second as all regions stall for 4 s"): (3.4,),
+    (RELAY, "messages a second after a list at each site"): (2.8,),
+    (SITE, "messages a second as all regions stall for 4 s"): (1.6,),
 }
 # These meet their targets on some seeds, so one run cannot show that they have stopped missing.
 SOMETIMES_MET = {(INDEX, "lines for a changed group"), (SITE, "WAN messages a second")}
@@ -63,6 +69,11 @@ def is_met(cost: Cost, values: list[float]) -> bool:
     return all(value <= limit for value, limit in zip(values[1:], limits, strict=False))
 
 
+def is_within_its_cap(cost: Cost, values: list[float]) -> bool:
+    caps = zip(values[1:], NOT_MET_YET.get(cost, ()), strict=False)
+    return all(value <= values[0] * cap for value, cap in caps)
+
+
 def by_cost(measured: list[Costs]) -> dict[Cost, list[float]]:
     return {cost: [each[cost] for each in measured] for cost in measured[0]}
 
@@ -80,7 +91,7 @@ def measure() -> dict[Cost, list[float]]:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--allow-known", action="store_true")
-    allows_known, missed = parser.parse_args().allow_known, set()
+    allows_known, missed, has_grown = parser.parse_args().allow_known, set(), False
     print("| Node | Cost |", *(f"{size.sites:,} sites |" for size in SIZES), "Result |")
     print("|---" * (len(SIZES) + 3) + "|")
     for cost, values in sorted(measure().items()):
@@ -88,14 +99,15 @@ def main() -> int:
         if cost[1] == UNCHECKED:
             result = "not checked"
         elif not is_met(cost, values):
-            result = "missed"
             missed.add(cost)
+            result = "missed" if is_within_its_cap(cost, values) else "missed, and past its cap"
+            has_grown |= result != "missed"
         cells = [f"{value:,.0f}" for value in values] + ["not run"] * (len(SIZES) - len(values))
         print("|", " | ".join((*cost, *cells, result)), "|")
-    surprises = sorted((missed ^ NOT_MET_YET) - SOMETIMES_MET)
+    surprises = sorted((missed ^ set(NOT_MET_YET)) - SOMETIMES_MET)
     for cost in surprises:
         print(f"{', '.join(cost)}: {'a new miss' if cost in missed else 'no longer a miss'}")
-    return bool(surprises if allows_known else missed)
+    return bool((surprises or has_grown) if allows_known else missed)
 
 
 if __name__ == "__main__":
