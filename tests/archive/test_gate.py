@@ -78,6 +78,17 @@ def test_many_hosts_that_fall_silent_at_once_hold_the_rest_up_only_briefly(make_
     assert (wait_s < PATIENCE_S, holders) == (True, sound)
 
 
+def test_slow_disks_do_not_take_turns_at_holding_orders_up(make_rack):
+    site = make_rack(20)
+    sound, *slow = site.rack
+    for host in slow:
+        host.agent.drive.sync_s = (1.5, 1.5)
+    assert site.wait_s_for(sound, site.launch_on(sound))[0] < PATIENCE_S
+    for _ in range(15):
+        site.world.run_for(2)
+        assert site.wait_s_for(sound, site.launch_on(sound))[0] < 0.05
+
+
 def test_a_lone_host_stores_an_order_before_it_obeys(make_rack):
     site = make_rack(1)
     (host,) = site.rack

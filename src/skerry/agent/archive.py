@@ -58,7 +58,9 @@ class HostArchive:
                 attempt.set_result(has_worked)
             while not has_worked:
                 await asyncio.sleep(REST_S)
-                has_worked = await _works(files.open())
+                # A disk that is still slow would only hold the site's orders up again.
+                due = loop.time() + PATIENCE_S
+                has_worked = await _works(files.open()) and loop.time() < due
             self.stored = files.stored
 
         self._runtime.spawn(carry_out(), "write the archive")
