@@ -31,6 +31,9 @@ Answering a follower first gained 3 to 4% of a lone launch in a prototype. We di
 A prototype also remembered each resolved flavor and image. The dearest part of resolving was a search of flavors by name, which only a 404 needs. So a launch now reads
 both straight from a level copy, and nothing is remembered that could go stale. That was not timed by itself either.
 
+On real processes, a lone life took 63,800 bytecodes and 89 wake-ups, where 0.6.0 took 49,700 and 61, side by side on a crowded machine. That was before slow
+commits were spared their ticks. 0.8.0 had taken 74,300 and 101 when the machine was quieter.
+
 ## What stands in the way
 
 **Wake-ups.** A life has twelve syncs. On this machine's disk a synced write sleeps three times in the kernel, however it is made:

@@ -51,6 +51,17 @@ being shelved before a party's replies. These are medians of 50 bursts of 24 and
 | **And receipts are shelved 20 ms later** | 8.50 | 17.0 | 11.0 | 18.0 |
 | 0.6.0 | 8.61 | 20.1 | 10.0 | 20.7 |
 
+With every change to the write path, in three runs on that disk, which other work shared:
+
+| Median, ms | Alone | 24 | 64 |
+|---|---|---|---|
+| 0.8.0 | 6.02, 6.11, 6.03 | 14.6, 16.0, 15.7 | 33.7, 31.4, 32.5 |
+| **0.9.0** | 5.01, 4.82, 5.25 | 10.9, 10.3, 12.1 | 18.9, 18.5, 18.4 |
+| 0.6.0, which awaits two disks | 5.50, 5.37, 5.07 | 9.4, 9.2, 9.8 | 21.0, 19.3, 20.7 |
+| The floor | 1.36, 1.09, 1.19 | 5.5, 3.9, 4.3 | 7.0, 4.5, 6.2 |
+
+The floor moves too much here to divide by. In the quietest run, a little before the last two changes, 0.9.0 took 2.4, 4.3 and 9.4 times as long as it.
+
 A steady stream gains little. This is `benchmarks.lives --per-s 800`, three runs each, side by side:
 
 | | The leader's µs for a life | Launch p99, ms |
