@@ -53,3 +53,40 @@ The directory's beat, the budgets for dials and fallbacks, and the fewer links h
 2. Does it carry the peak with a giant, and what is the next bottleneck?
 
 About 60 machines of 8 cores hold its 4,300 processes, as 0.8.0 needed 177 cores there.
+
+## 1,000 sites: 0addf58a
+
+This is one run of the stated peak with a giant at 9% spare, on seed 9202, timed for 150 s. The sites had 12 hosts each, with 400,000 VMs and 6,700 projects,
+which is well under the target's million and 50,000. The fleet had 56 machines of 8 cores, and the load had eight. Their hosts took 11% of the CPU at
+the median machine, and 50% at the worst. No answer was wrong. The column for 0.8.0 is [another load on other machines](time-at-full-size-0.8.0.md), with no polls, so compare only roughly.
+
+| | 0.8.0 | Now | Target | Limit |
+|---|---|---|---|---|
+| Seconds until half of the machines had started; 90%; the last | 219; 219; gave up | 46; 46; 49 | 60 | 20 |
+| Cores when empty: in all; without the index | 98; 73 | 35; 23 | 18 without | 3 without |
+| A launch's p50, ms | 120 | 21 | | 1.5 |
+| **Its p99**; p99.9 | 8,521; 11,239 | **1,451**; 8,350 | 130 | about 83 |
+| Launches that failed, % | 1.5 | 0.03 | under 0.1 | |
+| The wait for rights alone, p99: all; the giant | 744 | 174; 327 | 55 for the giant | 26 |
+| Each site's own p99: at half; at 90%; the last | 694; 2,588; 15,961 | 260; 1,394; 23,861 | | |
+| Cores at the peak: site nodes; index nodes; other region nodes; agents | 129; 30; 15; 3 | 121; 44; 13; 6 | | |
+| A listing's age, p99, ms | near 5,000 | 4,866 | 1,100 | 550 |
+
+Nobody read lists while this fleet was empty, so that row is not the target's case.
+
+| A launch's parts, mean ms | Late load | Earlier tries | Connecting | Outside the handler | Forwarding | Committing | Rights |
+|---|---|---|---|---|---|---|---|
+| Typical | 2.3 | 0 | 0.2 | 11.3 | 2.8 | 7.7 | 0.6 |
+| Slowest 1% | 6 | 1,451 | 190 | 594 | 877 | 523 | 148 |
+
+A site node's loop was on a core 3% of the time at the median, and waited for one 5%. At the worst it waited 83%.
+
+**The last were last because their machines lacked CPU.** The p99 was 219 on the eight machines that lost under 3%, 347 up to 10%, 523 up to 20%, and 6,374 on the nine that lost more.
+
+What stands in the way, largest first:
+
+1. **The index.** It took 44 cores, over a third of the polls were refused, and a quarter of the listings named a site as unavailable.
+2. **Links multiply once launches begin.** Dials rose from about 100 a second to 8,500 as the fill began, and links from 180,000 to 610,000 by the end. Site nodes took 200 cores for a minute.
+   `Routes.note_detour` dials any member that gets eight calls in 5 s, which a burst always does. That is the suspect, and it was not traced.
+3. **Making 46 projects a second** cost about 45 cores in site nodes, 15 in regions, and 100 MB a second across the WAN.
+4. **The giant's wait.** Three in ten of its launches waited for rights.
