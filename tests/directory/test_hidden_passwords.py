@@ -121,6 +121,14 @@ def test_so_is_that_of_an_admins_trustee(fleet):
     assert not can_guess_later(fleet, user_id)
 
 
+def test_a_node_that_is_behind_does_not_blame_the_regions(fleet, monkeypatch):
+    make_user(fleet, "admin")
+    fleet.world.run_for(BOUND_S)
+    fleet.cut(SITE)
+    monkeypatch.setattr("skerry.runtime.strain.Strain.is_behind", lambda *_: True)
+    assert b"too busy" in log_in(fleet).expect(429).body
+
+
 def test_a_cut_site_refuses_only_that_password(fleet):
     user_id = make_user(fleet, "admin")
     admin = fleet.anonymous.login(NAME, CHOSEN, "demo")

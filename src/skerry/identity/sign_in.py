@@ -177,6 +177,11 @@ class SignIn:
         with self._checking_hidden(user.id):
             if token := await self._ask_a_region(_Countersign(login, seen)):
                 return token
+        runtime = self._homes.runtime
+        if runtime.strain.was_late_lately or runtime.strain.is_behind(runtime.clock.monotonic()):
+            raise Overloaded(
+                "This node is too busy to have the password checked. Try again shortly."
+            )
         raise Unavailable(
             "Only a region can check this user's password, and none could. Log in at another site, "
             "with an application credential, or as an admin whose password Skerry made."
