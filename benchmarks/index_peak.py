@@ -86,7 +86,7 @@ class Peak:
         group = self.topology.group(rpc.group)
         if group.kind == "site":
             listing = SiteListing(Homes(rpc, store := self.stores[group.number]), TOKENS)
-            rpc.serve(WRITE, lambda _, call: store.write("", *call, None, None), any_node)
+            rpc.serve(WRITE, lambda _, call: store.write("", *call, None), any_node)
             for duty in store.duties if group.number in self.readers else ():
                 process.runtime.spawn(duty(), "keep rows for a cut")
         else:
