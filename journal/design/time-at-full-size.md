@@ -1,5 +1,9 @@
 # Where the time goes at full size
 
+**Result.** At 300 sites and the whole peak, the launch p99 is 250 ms, or 3.6 times its limit. At 1,000 it is 1,451. In both, the slowest launches are at sites whose machines lacked CPU, and not waits for rights.
+
+**Decision.** Next come admission at a busy site, the index, and the links that launches open in a large fleet.
+
 ## Questions for many machines
 
 One machine of 32 cores carries a third of the peak at most, and a giant's collapse needs hundreds of sites that all ask one centre.
@@ -90,3 +94,55 @@ What stands in the way, largest first:
    `Routes.note_detour` dials any member that gets eight calls in 5 s, which a burst always does. That is the suspect, and it was not traced.
 3. **Making 46 projects a second** cost about 45 cores in site nodes, 15 in regions, and 100 MB a second across the WAN.
 4. **The giant's wait.** Three in ten of its launches waited for rights.
+
+## 300 sites again: b5423441
+
+This build adds pools, parties, the directory's beat, the dial budget and the hosts' archives. The load is that of the first run, on seed 9303, and it had ten machines in place of six.
+**These machines were also about half again as fast,** by a loop that each ran before the start. So the two runs do not show the changes' own gain, and no run on many machines compared two builds in turn.
+Their hosts took 8% of the CPU at the median, and 34% at the worst. No answer was wrong, and no launch failed.
+
+| Phase, seconds from the start | Half of the machines | 90% | The last |
+|---|---|---|---|
+| Started | 18.5 | 18.6 | 18.9 |
+| Filled with 400,000 servers, at a set pace | 254 | 257 | 257 |
+| Every answer checked | 475 | 490 | 490 |
+
+| A launch at its own site, ms | The first run | This one | Limit |
+|---|---|---|---|
+| p50; p95 | 20; 140 | 9.2; 76 | 1.5, and the client's round trip of 2 |
+| **p99**; p99.9 | 1,845; 25,084 | **250**; 765 | about 70 |
+| In a burst of about 24 with rights in hand, p50 | 42 | 17 | |
+| The wait for rights alone, p99: all; the giant | 72; 57 | 68; 55 | about 70; 16 |
+| Each site's own p99: at half of the sites; at 90%; the last | 191; 384; 35,242 | 102; 215; 992 | |
+| Cores: site nodes; index nodes; other region nodes; agents | 84; 22; 2; 3 | 65; 14; 2; 5 | about 11 in all |
+
+The limit of 1.5 is a Python program that only does a launch's hops and its sync. That of 70 is a quota policy that is told the loads' true odds.
+
+| A launch's parts, mean ms | Late load | Connecting | Outside the handler | Forwarding | Committing | Rights |
+|---|---|---|---|---|---|---|
+| Typical | 0.7 | 0 | 4.5 | 1.2 | 3.5 | 0 |
+| Slowest 1% | 3 | 18 | 108 | 143 | 150 | 31 |
+
+| Event loops: the median; 90%; the busiest | On a core, % | Waiting for a core, % |
+|---|---|---|
+| Site nodes | 6; 11; 35 | 1; 5; 35 |
+| Index nodes | 47; 52; 53 | 5; 12; 27 |
+
+The rest of a loop's time is spent waiting for messages or disks. A fifth of the site nodes' CPU was in the kernel. A disk write took 0.4 ms at the median machine, and 2.3 at the worst.
+
+**Why the last were last.** The hottest site sends 2.9% of the launches, and had 64% of the slowest. It stood on the machine that lost the most CPU, as in the first run.
+Its load is probably why that machine was the worst, since it was the busiest too. It did not collapse this time, and its median was 74 ms.
+
+| Machines, by the CPU that their host took | How many | p50 | p90 | p99 |
+|---|---|---|---|---|
+| Under 3% | 4 | 7.1 | 19 | 89 |
+| 3 to 10% | 22 | 8.0 | 26 | 102 |
+| 10 to 20% | 13 | 10 | 45 | 174 |
+| Over 20% | 5 | 18 | 140 | 626 |
+
+What stands in the way:
+
+1. **A site with a slow machine.** The lab puts a site's three nodes on one machine with six other sites, and every commit waits for all three disks. Next, spread them with `--split-sites`, and let a commit go on sooner without a late replica.
+2. **The wait for rights is already at the policy's limit,** so 100 ms leaves about 30 for everything else.
+3. **Pools show no gain here,** because this giant did not collapse without them. A giant at its limit has not run on many machines.
+4. **One poll in 23 got 400,** as a site had deleted more than the index keeps.
