@@ -118,7 +118,8 @@ It is left out for these reasons.
    Their harness is `restore` and `power_cycle` in `tests/compute`, which should replay the agent's archive as `simulation/checks/archives.py` does.
 6. Delete all of `compute/restores` but `reconcile.py`, `strays.py` and `region_witness.py`, and `compute/agents/safekeeping.py`, `agent/{deletes,keepsakes}.py`, `compute/usage/lapses.py`, `compute/server_groups/restored_members.py`
    and `networks/doubts.py`. That is about 1,950 lines, against the 1,000 that archives added. The quota recount stays. Then lower the ceiling of a life's syncs, by dropping `.seen` for hosts that keep an archive.
-7. Gate hosts' filters, if a restored site is to know exactly what they enforce. Any replica serves those today.
+7. Try every spare host's disk at once with a small write, so that the first wait does not grow with the number of slow ones. A host whose disk is still slow no longer offers again.
+8. Gate hosts' filters, if a restored site is to know exactly what they enforce. Any replica serves those today.
 
 For a hub, the parent is one more holder. `Stream`, `ArchiveFiles` and `Gate` know a holder only by its number and its label, and the files take a prefix. The gate would need a rule that awaits that one holder, and a hook on clients' replies.
 

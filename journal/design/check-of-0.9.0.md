@@ -6,7 +6,7 @@ The runs found two faults of service, both now fixed, and one that is open. One 
 - [An upgraded site heard no region of 0.8.0](../bugs/upgraded-site-heard-no-old-region.md). Fixed in `bd3bf616`.
 - When 39 of 40 hosts fell silent, the last one's guests waited 15.8 s, where the manual said 8 s. The gate tried dead spares six at a time. Fixed in `bdd9b0a4`.
 - **Open at `2206ce5d`:** if all hosts but one take 1.5 s a sync, they take turns at failing to keep an archive, and orders wait meanwhile. In the simulator that is 8.2 s with 40 hosts, again after each rest, and 17 s with 100.
-  To see it, set `drive.sync_s = (1.5, 1.5)` on all but one host of `make_rack(100)`, and launch on that one. A host could offer again only once opening its archive is prompt.
+  To see it, set `drive.sync_s = (1.5, 1.5)` on all but one host of `make_rack(100)`, and launch on that one. A host now offers again only once opening its archive is prompt, so only the first wait is left.
 
 Every run had four cores whose median idle share was at most 7%, so none says anything about the promises of time. All of them came before the release's last fixes.
 

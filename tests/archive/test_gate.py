@@ -89,6 +89,16 @@ def test_slow_disks_do_not_take_turns_at_holding_orders_up(make_rack):
         assert site.wait_s_for(sound, site.launch_on(sound))[0] < 0.05
 
 
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, reason="The gate tries only five spare hosts at a time.")
+def test_the_first_wait_does_not_grow_with_the_number_of_slow_disks(make_rack):
+    site = make_rack(100)
+    sound, *slow = site.rack
+    for host in slow:
+        host.agent.drive.sync_s = (1.5, 1.5)
+    assert site.wait_s_for(sound, site.launch_on(sound), within_s=120)[0] < PATIENCE_S + 1
+
+
 def test_a_lone_host_stores_an_order_before_it_obeys(make_rack):
     site = make_rack(1)
     (host,) = site.rack
