@@ -71,7 +71,7 @@ class Surroundings:
         rpc._dialer.kept = list
         rpc._relay = partial(_relay, rpc._relay)
         rpc.serve(RELAY, rpc._relay, any_node)
-        rpc.serve(BEAT, _quiet_beat, any_node)
+        rpc.serve(BEAT, partial(_quiet_beat, {}), any_node)
         for method in (SPREAD, NOTICE):
             rpc.serve(method, lambda *_: asyncio.sleep(0), any_node)
         if sites or process.name in self._keepers.indexes:
@@ -182,7 +182,17 @@ def _put(index: Index, copy: SiteCopy, servers: list[Server]) -> None:
     index.change(copy, changed, [], copy.revision + 1, copy.digest_after(changed, []))
 
 
-async def _quiet_beat(_peer: Identity, question: Question) -> Answer:
+async def _quiet_beat(
+    asked: dict[str, list[int]], peer: Identity, question: Question
+) -> Answer | None:
     """As from a region that hears every home, none of which has changed anything."""
+    if not question.base:
+        asked[peer.name] = [cursor.origin for cursor in question.cursors]
+    if (origins := asked.get(peer.name)) is None:
+        return None
     await asyncio.sleep(BEAT_S)
-    return Answer(question.beat + 1, BEAT_S, [], Dating({}, [], BEAT_S / 2))
+    # Only a site is told one age for all logs.
+    dating = Dating({}, [], BEAT_S / 2)
+    if peer.role == "region":
+        dating = Dating(dict.fromkeys(origins, (BEAT_S / 2, 0)), [])
+    return Answer(question.beat + 1, BEAT_S, [], dating)
