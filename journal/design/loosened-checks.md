@@ -86,6 +86,45 @@ It also read each file of `simulation/checks`, `src/skerry/lab/chaos/checks` and
 | The escrow's model has sites that keep a deleted project's totals. | Only in the new searches of deposited ledgers, as the product does. The search must fail without that rule. |
 | The recovery model's `SOUND_DISKS` | Only one new search uses it. Every older search is still run, and judged by the same script. |
 
+## A fourth reading
+
+Another model read each change that took lines from a check since 0.8.0, and compared the shorter [guarantees](../../docs/guarantees.md) with 0.8.0's. It planted no bug.
+
+| Was looser | Now |
+|---|---|
+| The scale check let a known miss grow without bound. | Each has a cap again: 0.8.0's where it still misses, or lower. The new costs have 10% to 20% of slack. |
+| The step of `skerry restart` that discounts an unbuilt site of 0.5.0 stayed, and its only test went. | `test_building_a_site.py` tests it. |
+| That a wide network holds up no small one went with the hints' budget. | It is tested with guests that all talk. |
+| The pacing of a set's edits was tested only with metadata. | New user data is a case too. |
+| A test of an ended role lost the state in which only the ending refuses the token, and one of a full network changed its subnet. | Both are as they were, and pass. |
+| The guarantees lost four clauses, and did not list a cut site's refusal of an admin's chosen password. | They have all five. The other details that left that page are in the reference, but for the 4 s in which an endpoint keeps asking a home. |
+
+| Sound | What tests its promise |
+|---|---|
+| Rehearsed writes and batches | `test_overtaken_writes.py` and `test_parties.py` have each case that does not count scripts or batches. |
+| The memories of an upload's first try | No state is left to lose, and `test_repeated_pipes.py` sends the tails. |
+| Running beside 0.6.0 and 0.7.0 | Tokens from before an upgrade are used in `test_upgrade.py`, unsigned ones in `test_stored_fleet.py`, and datagrams in `test_under_load.py`. |
+| Kept links to far relays | `test_far_regions.py` and `test_mesh.py` |
+| The walk excuses the list of retired sites. | 0.8.0 kept that row too, but only after a tick, and a walk has none. |
+| Three round trips for a change just after a beat | 0.8.0 took three at 1 of 21 moments, where the beat does at 3 of 20. |
+| More images at once before an ending, a full disk at a doomed host, and a random admin's password | Each restores its test's premise, and no assertion changed. |
+
+These are looser than in 0.8.0, because the product changed:
+
+| Check or promise | In 0.8.0 | Now |
+|---|---|---|
+| Tempest's whole run | At least 380 passes | 360. Twenty tests upload `raw` data of no stated size. `tests/api/compute/test_images.py` still covers the routes that they went on to test. |
+| A tenant's launch or delete at its own site | Its audit entry was in the file before the reply. | Up to a second later. A crash leaves the receipt, which lacks the timing. |
+| Making or changing a server set | It waited for keepers. | For trustees too, and one more round trip |
+| Far ports | Every site knew all that it could reach. | Only once a guest sends |
+| Readings for ten new ports, where six sites all talk | At most 40 | 49, with a bound of 80. They have no budget. |
+| A usage report beside a cut site | 200 for a project with no server there, which could be wrong | 503 if the project has had quota there |
+| A cut site after a power cut | It did not wait for a host that was down before, and could lose writes. | It waits for a fence. |
+| A cut site's logins | Any password | Not one that an admin chose |
+| Resuming by witnesses | Any four hosts | Four that run neither a node nor a foreign guest |
+| A set's tombstones | Trimmed at the deletion | At the tidier's next look |
+| A bare token | Under 300 characters | Under 303 |
+
 ## Still wider than their promises
 
 - **The audit of networks** goes by time alone. It also excuses ports that changed at other sites, or while the restore's command ran. In three seeds with a site's restore, that was 7%, 27% and 37% of the items changed.
