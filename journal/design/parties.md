@@ -60,7 +60,13 @@ With every change to the write path, in three runs on that disk, which other wor
 | 0.6.0, which awaits two disks | 5.50, 5.37, 5.07 | 9.4, 9.2, 9.8 | 21.0, 19.3, 20.7 |
 | The floor | 1.36, 1.09, 1.19 | 5.5, 3.9, 4.3 | 7.0, 4.5, 6.2 |
 
-The floor moves too much here to divide by. In the quietest run, a little before the last two changes, 0.9.0 took 2.4, 4.3 and 9.4 times as long as it.
+The floor moves too much there to divide by. These are three runs each, in turn, on a quiet machine of 32 cores:
+
+| Median, as a multiple of the floor's | Alone | 24 | 64 |
+|---|---|---|---|
+| 0.8.0 | 2.46, 2.51, 2.54 | 5.8, 5.8, 6.3 | 9.6, 10.0, 9.6 |
+| **0.9.0** | 2.07, 2.03, 2.08 | 3.9, 3.7, 4.0 | 6.4, 6.1, 6.9 |
+| The target | 2 | 2.5 | 3.5 |
 
 A steady stream gains little. This is `benchmarks.lives --per-s 800`, three runs each, side by side:
 
@@ -71,8 +77,15 @@ A steady stream gains little. This is `benchmarks.lives --per-s 800`, three runs
 | With parties in their place, late audit entries, and only touched feeds told | 798, 805, 819 | 13.9, 13.8, 14.3 |
 | With the hosts' archives and [shorter commits](cheaper-commits.md) too | 828, 854, 870 | 13.8, 15.2, 14.7 |
 
-So **a leader is full about a quarter sooner than in 0.8.0.** That is the price of removing prepared writes, and it is paid only far above the hottest site's 70
-launches a second. Ten minutes at 800 a second on real processes have not been run again.
+From that we expected a leader to be full a quarter sooner than in 0.8.0. Real processes did not show it, though they had all of this release's other changes too.
+This is `benchmarks/hot_site.py --rates 800 --seconds 60` on a quiet machine of 32 cores, with the releases in turn. The machine's host disturbed 0.8.0's first and last runs more.
+
+| | The leader's core | The site's cores | Launch p99, ms | Launches refused with 429 |
+|---|---|---|---|---|
+| 0.8.0 | 0.91, 0.84, 0.88 | 7.4, 6.6, 7.0 | 672, 276, 508 | none |
+| 0.9.0 | 0.88, 0.86, 0.84 | 5.4, 5.3, 5.2 | 659, 273, 255 | 171 in the first run |
+
+**Neither holds 800 a second by that benchmark's bar,** and the ten minutes have not been run again.
 
 ## What stands in the way
 
