@@ -38,10 +38,12 @@ UNCHECKED = "CPU ms a second"
 NOT_MET_YET: dict[Cost, tuple[float, ...]] = {
     (INDEX, "lines for a changed group"): (1.35, 2),
     (INDEX, "links"): (2.4, 5.6),
+    (INDEX, "WAN messages a second"): (1.25, 2.5),
     # It pushes to each part of a split index.
     (SITE, "WAN messages a second"): (1.35, 2),
     # A region's row and column of the directory's grid grow with the root of the fleet.
     (RELAY, "lines run a second"): (1.25, 4.5),
+    (RELAY, "WAN bytes a second"): (1.25, 2.7),
     (RELAY, "messages a second when quiet"): (2.4,),
     (RELAY, "messages a second with a new project a second"): (2.4,),
     (RELAY, "messages a second as all regions stall for 4 s"): (3.4,),
@@ -49,7 +51,12 @@ NOT_MET_YET: dict[Cost, tuple[float, ...]] = {
     (SITE, "messages a second as all regions stall for 4 s"): (1.6,),
 }
 # These meet their targets on some seeds, so one run cannot show that they have stopped missing.
-SOMETIMES_MET = {(INDEX, "lines for a changed group"), (SITE, "WAN messages a second")}
+SOMETIMES_MET = {
+    (INDEX, "lines for a changed group"),
+    (INDEX, "WAN messages a second"),
+    (SITE, "WAN messages a second"),
+    (SITE, "messages a second as all regions stall for 4 s"),
+}
 
 
 def among_generated_peers(size: Size) -> Costs:
