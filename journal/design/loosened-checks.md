@@ -113,7 +113,7 @@ These are looser than in 0.8.0, because the product changed:
 
 | Check or promise | In 0.8.0 | Now |
 |---|---|---|
-| Tempest's whole run | At least 380 passes | 360. Twenty tests upload `raw` data of no stated size. `tests/api/compute/test_images.py` still covers the routes that they went on to test. |
+| Tempest's whole run | At least 380 passes | 360. Twenty tests upload `raw` data of no stated size. What they went on to test is in `tests/compute/test_demands.py` and in two new tests of `tests/api/compute/test_images.py`. |
 | A tenant's launch or delete at its own site | Its audit entry was in the file before the reply. | Up to a second later. A crash leaves the receipt, which lacks the timing. |
 | Making or changing a server set | It waited for keepers. | For trustees too, and one more round trip |
 | Far ports | Every site knew all that it could reach. | Only once a guest sends |
