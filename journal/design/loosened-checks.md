@@ -108,6 +108,12 @@ Another model read each change that took lines from a check since 0.8.0, and com
 | The walk excuses the list of retired sites. | 0.8.0 kept that row too, but only after a tick, and a walk has none. |
 | Three round trips for a change just after a beat | 0.8.0 took three at 1 of 21 moments, where the beat does at 3 of 20. |
 | More images at once before an ending, a full disk at a doomed host, and a random admin's password | Each restores its test's premise, and no assertion changed. |
+| No way is demanded to a port on another network's unrouted subnet. | No packet can reach it, and a stale way to one still fails. |
+| Generated regions date each log for a region. | Real ones do. The former answer made a site search for homes that were not silent. |
+| A region's bytes may grow 2.7 times at 5,000 sites. | 0.8.0 allowed 3.2 times, though of a base that was a quarter smaller. |
+
+**One new excuse is not sound.** An index node's messages at 5,000 sites met their target in 0.8.0, at 840 a second. They are now 994, and were listed as a known miss
+with no cause found. The growth is in `listing.push`: 13,178 frames in 10 s against 10,200, with only 6% more bytes. Find why pushes became smaller, and take the entry out.
 
 These are looser than in 0.8.0, because the product changed:
 
@@ -122,6 +128,7 @@ These are looser than in 0.8.0, because the product changed:
 | A cut site after a power cut | It did not wait for a host that was down before, and could lose writes. | It waits for a fence. |
 | A cut site's logins | Any password | Not one that an admin chose |
 | Resuming by witnesses | Any four hosts | Four that run neither a node nor a foreign guest |
+| A busy leader's answers to its agents | At most 12 | The test's agents have no disks. With disks, the archives' calls make it 18. |
 | A set's tombstones | Trimmed at the deletion | At the tidier's next look |
 | A bare token | Under 300 characters | Under 303 |
 
