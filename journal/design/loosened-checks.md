@@ -139,3 +139,10 @@ These are looser than in 0.8.0, because the product changed:
   They run on CI's shared cores, where a stricter bound would fail by chance. `tests/overload` judges refusals in the simulator.
 - **A roll to smaller servers** may pass over unfilled places whether or not a launch lacked room. The check sees no refusals.
 - **A pinned flavor's 409** is not judged by the simulator's count of room.
+
+## Two changes to the escrow check
+
+- **The searches now reach the form in which a site really stores its era.** A gate for 0.6.0 had kept them from it. With that gate gone, three searches failed, and they fail on 0.8.0 with the gate open. The search had offered a retired site
+  an era as another site stores it, without the names that every note puts back. It now offers the era that the site's own code would send.
+- **Walk 572 counted a reserve that no site held.** The reserve was set while its project was over its limit and another site was cut, and that site later spent rights that it had from before. No design can prevent that, and the request for such a reserve gets 504.
+  A reserve that is not filled now counts only once the ledger's recount has ended.

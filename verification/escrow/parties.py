@@ -59,6 +59,7 @@ class Parties:
         self._atlas = cache(lambda retired: atlas_of(topology_of(sites, retired)))
         self._runtime = runtime_of()
         self.step, self.view = cache(self._step), cache(self._view)
+        self.era_sent = cache(self._era_sent)
 
     def start(self, limit):
         ledger = Ledger(project_id=PROJECT, limit=ONE * limit, enforced=ONE * limit)
@@ -68,6 +69,13 @@ class Parties:
     def _view(self, number):
         party = self.states[number]
         return (read_ledger if party.name == LEDGER else read_rights)(party.store(), PROJECT)
+
+    def _era_sent(self, number):
+        """A site stores its era without the retired sites, and names them again in each note."""
+        party = self.states[number]
+        if party.name == LEDGER:
+            return self.view(number).era
+        return Purse(party.store(), PROJECT).era_to_send()
 
     def _step(self, number, action, *arguments):
         """The next state, and for each note that matters, its receiver's place and its number."""

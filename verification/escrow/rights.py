@@ -138,7 +138,7 @@ class Model:
         ]
         records = [self._states[node].project for node in nodes]
         eras = dict.fromkeys(
-            (self._view(node).era, record.restored_at)
+            (self._parties.era_sent(node), record.restored_at)
             for node, record in zip(nodes, records, strict=True)
             if record
         )
@@ -260,7 +260,7 @@ class Model:
             raise Broken(MADE if surplus > 0 else LOST, evidence, ledger, purses)
         if any(purse.awaits_ledger for purse in purses) and ledger.era.keeps is Keeps.ALL:
             raise Broken(TAKEN, "a reserve stays unfilled", ledger, purses)
-        counted = [self._states[node] for node in live if self._view(node).era == ledger.era]
+        counted = [self._states[n] for n in live if self._view(n).era.number == ledger.era.number]
         if any(type(row) is Pair for party in counted for row in party.rows):
             raise Broken(LOST, "a pair outlives its recount")
 

@@ -213,6 +213,8 @@ class Walk:
             rights = read_rights(self.nodes[name].store, PROJECT)
             self._idle[name] = rights.idle
             is_held = rights.reserve == ledger.reserves.get(name) and not rights.awaits_ledger
+            # Over its limit, a site awaits nothing, though one that is not yet counted may spend.
+            is_held &= (rights.used + rights.idle).covers(rights.reserve) or not ledger.is_counting
             if is_held and ledger.incarnation == home.restored_at:
                 self._kept[name] = rights.reserve
             self.taken[name] = taken = rights.used.at_least(ledger.reserves.get(name, NOTHING))
