@@ -8,6 +8,7 @@ from simulation.fleet.client import IMAGE_ID
 from skerry.models.hosts import Address, Claim
 from skerry.models.operations import SET_ASIDE
 from skerry.models.servers import History, Server, UnconfirmedResize
+from skerry.runtime.errors import Conflict
 from tests.compute.sites import cores_used
 
 STEPS = 250
@@ -74,7 +75,12 @@ class Storm:
             site.change(host, fenced=False)
             site.agent.start()
         else:
-            site.run(site.hosts.drain(None, site.host(host)))
+            # A fence leaves it down until its agent, which has just started, is heard.
+            was_up = site.host(host).up
+            try:
+                site.run(site.hosts.drain(None, site.host(host)))
+            except Conflict as refusal:
+                assert not was_up and "is down" in refusal.message
             site.change(host, disabled=False)
 
     def check(self):
