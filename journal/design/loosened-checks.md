@@ -144,10 +144,11 @@ These are looser than in 0.8.0, because the product changed:
 
 - **The searches now reach the form in which a site really stores its era.** A gate for 0.6.0 had kept them from it. With that gate gone, three searches failed, and they fail on 0.8.0 with the gate open. The search had offered a retired site
   an era as another site stores it, without the names that every note puts back. It now offers the era that the site's own code would send.
-- **Walk 572 counted a reserve that no site held.** The reserve was set while its project was over its limit and another site was cut, and that site later spent rights that it had from before. No design can prevent that, and the request for such a reserve gets 504.
-  A reserve that is not filled now counts only once the ledger's recount has ended.
+- **Walk 572 counted a reserve that no site held.** The reserve was set while its project was over its limit and another site was cut, and that site later spent rights that it had from before. No design can prevent that, and the request for such a reserve gets 409, a guard that the walk goes around.
+  A reserve that was never filled is now left out, but only for a launch at a site that has not heard of the recount.
 
 ## A storm's drain of a host that is down
 
 Seed 47 of `tests/compute/test_storm.py` drained a host 10 ms after its fence was lifted, before its agent had been heard. The refusal was right, and the test had passed only by its timing.
-It now accepts that refusal if the host was stored as down. Its seeds and steps are the same.
+It now accepts that refusal from a host that has been fenced, if the host is up within 5 s and a second drain succeeds. Its seeds and steps are the same.
+A second reader agreed that all three checks were wrong, and asked for these two narrower forms.

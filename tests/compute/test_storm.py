@@ -76,11 +76,12 @@ class Storm:
             site.agent.start()
         else:
             # A fence leaves it down until its agent, which has just started, is heard.
-            was_up = site.host(host).up
             try:
                 site.run(site.hosts.drain(None, site.host(host)))
             except Conflict as refusal:
-                assert not was_up and "is down" in refusal.message
+                assert host in self.ever_fenced and "is down" in refusal.message
+                site.world.run_until(lambda: site.host(host).up, 5)
+                site.run(site.hosts.drain(None, site.host(host)))
             site.change(host, disabled=False)
 
     def check(self):

@@ -143,7 +143,7 @@ class Walk:
         names = (LEDGER, *self._sites)
         self.nodes = {name: Node(self, name, stage.topology_of(self._sites)) for name in names}
         self._highest = self._promised = limit = self._draw_limit()
-        self._most_out, self._kept = NOTHING, {}
+        self._most_out, self._kept, self._filled = NOTHING, {}, {}
         self.ledger = Ledger(project_id=PROJECT, limit=limit, enforced=limit)
         self.nodes[LEDGER].store.put(self.ledger)
         self.nodes[LEDGER].store.project = replace(stage.RECORD, limit=limit)
@@ -213,10 +213,10 @@ class Walk:
             rights = read_rights(self.nodes[name].store, PROJECT)
             self._idle[name] = rights.idle
             is_held = rights.reserve == ledger.reserves.get(name) and not rights.awaits_ledger
-            # Over its limit, a site awaits nothing, though one that is not yet counted may spend.
-            is_held &= (rights.used + rights.idle).covers(rights.reserve) or not ledger.is_counting
             if is_held and ledger.incarnation == home.restored_at:
                 self._kept[name] = rights.reserve
+                if (rights.used + rights.idle).covers(rights.reserve):
+                    self._filled[name] = rights.reserve
             self.taken[name] = taken = rights.used.at_least(ledger.reserves.get(name, NOTHING))
             for launch in self.launches:
                 launch.peaks[name] = taken.at_least(launch.peaks.get(name, NOTHING))
@@ -233,7 +233,12 @@ class Walk:
     def check_reserves(self, at, size):
         """After a launch. A reserve counts from when its site has held it, until it is changed."""
         used = {node.name: sum((*node.servers, *node.hidden), NOTHING) for node in self._live()}
-        taken = sum((use.at_least(self._kept.get(n, NOTHING)) for n, use in used.items()), NOTHING)
+        kept = self._kept
+        # A site that has not heard of a recount spends its old rights. No design can keep those
+        # for a reserve that was set over the limit, and so was never filled.
+        if read_rights(at.store, PROJECT).era.number < self.ledger.era.number:
+            kept = {name: each for name, each in kept.items() if self._filled.get(name) == each}
+        taken = sum((use.at_least(kept.get(n, NOTHING)) for n, use in used.items()), NOTHING)
         own = self.ledger.reserves.get(at.name, NOTHING)
         own = own.at_least(read_rights(at.store, PROJECT).reserve)
         if size.at_most(used.get(at.name, NOTHING).beyond(own)).at_most(
