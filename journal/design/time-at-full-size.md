@@ -146,3 +146,16 @@ What stands in the way:
 2. **The wait for rights is already at the policy's limit,** so 100 ms leaves about 30 for everything else.
 3. **Pools show no gain here,** because this giant did not collapse without them. A giant at its limit has not run on many machines.
 4. **One poll in 23 got 400,** as a site had deleted more than the index keeps.
+
+## 30 sites on one machine, against 0.8.0
+
+`e7256448` and 0.8.0 took turns on a machine of 32 cores that ran nothing else: three runs each of 30 s, with 1% loss and seed 77123. No call failed, and no answer was wrong.
+
+| | 0.8.0 | Now |
+|---|---|---|
+| Launch p50, ms | 6.6; 5.9; 6.0 | 5.0; 4.9; 5.7 |
+| Launch p99, ms | 61; 49; 50 | 47; 46; 305 |
+| The fleet's cores | 6.8; 6.3; 6.1 | 6.1; 5.9; 6.5 |
+| Seconds that the machine waited for its host's CPU | 44; 6; 217 | 3; 170; 82 |
+
+In the run with 305 ms every kind of call was slow. The host's waits do not prove the cause, since two runs with longer waits were fast.
