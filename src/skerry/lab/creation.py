@@ -43,13 +43,19 @@ def claim_directory(folder: Folder) -> None:
 
 
 def create_lab(
-    folder: Folder, settings: Settings, block: AddressBlock, api_ports: list[int], tell: Progress
+    folder: Folder,
+    settings: Settings,
+    block: AddressBlock,
+    api_ports: list[int],
+    tell: Progress,
+    rearrange: Callable[[Plan], None] = lambda _: None,
 ) -> Plan:
     if settings.driver == "libvirt":
         real_guests.add_image(folder)
         tell("built the guests' image")
     plan = Plan(settings, block, secrets.token_hex(16))
     extend(plan, dict(enumerate(region_sizes(settings), 1)), api_ports)
+    rearrange(plan)
     with Register.create(folder.fleet, plan.inventory) as register:
         if settings.driver == "fake":
             write_private(register.path / FAKE_LAB_MARK, b"")

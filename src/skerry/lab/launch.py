@@ -5,7 +5,7 @@ import subprocess
 import sys
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -32,14 +32,19 @@ from skerry.runtime.errors import Conflict, Invalid, Unavailable
 START_BATCH = 100
 
 
-def create(directory: Path, tell: Progress, **options: Any) -> Plan:
-    """Make a lab for several machines without starting it."""
+def create(
+    directory: Path,
+    tell: Progress,
+    rearrange: Callable[[Plan], None] = lambda _: None,
+    **options: Any,
+) -> Plan:
+    """Make a lab for several machines without starting it. `rearrange` may move its processes."""
     folder, settings = Folder(directory), _checked(Settings(**options))
     with _alone(folder):
         if folder.plan.exists():
             raise Conflict(f"{folder.path} already holds a lab. Name another with --dir.")
         claim_directory(folder)
-        plan = create_lab(folder, settings, AddressBlock.at_random(), [], tell)
+        plan = create_lab(folder, settings, AddressBlock.at_random(), [], tell, rearrange)
     write_cluster_file(folder, plan, {}, None)
     write_clouds_file(folder, plan)
     return plan
