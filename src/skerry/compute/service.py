@@ -413,7 +413,7 @@ class Compute:
 
         if rule is not None and rule.policy == "affinity":
             search = self._siting.search(launch, caller.project_id, hinted)
-            preferred = hinted[0] if hinted else self._homes.site
+            preferred = self._siting.first_choice(caller.project_id, hinted)
             return await self._affinity.launch(
                 caller.token, rule, wanted, preferred, search, MIN_ATTEMPT_S, launch_at
             )

@@ -19,6 +19,8 @@ from skerry.net.topology import Group
 MAX_PROPERTIES = 128
 MAX_TAGS = 80
 MAX_FLAVOR_ACCESS = 5000
+# Cluster API makes a failure domain of each, and a cluster may have 100.
+MAX_PROJECT_SITES = 100
 
 Role = Literal["admin", "member", "reader"]
 ROLES: tuple[Role, ...] = ("admin", "member", "reader")
@@ -97,6 +99,8 @@ class Project(DirectoryRecord, kw_only=True, frozen=True):
     """For the data of its images. None is the default, and -1 is no limit."""
     endings: tuple[Name, ...] = ()
     """The ids of the Endings that its home has carried out."""
+    sites: Annotated[tuple[Name, ...], Meta(max_length=MAX_PROJECT_SITES)] = ()
+    """The only zones that it is shown, and that are chosen for it. With none, all are."""
 
     @property
     def unique_name(self) -> str:

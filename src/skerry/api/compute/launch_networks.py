@@ -3,6 +3,7 @@
 from skerry.api.compute.calls import Call
 from skerry.api.compute.fields import Fields, Key, ip_address
 from skerry.api.network import groups, model, port_changes, sites
+from skerry.compute.launching.nearness import first_choices, project_sites
 from skerry.compute.orders import LaunchOrder
 from skerry.mapper import replace
 from skerry.models.filters import DEFAULT_GROUP, FIXED_GROUPS
@@ -54,7 +55,8 @@ async def resolved(call: Call, order: LaunchOrder, given_groups: list[str]) -> L
     known = _known(call, keys)
     if not (known.groups or order.nics):
         return order
-    first = site or next(iter(hinted_sites(call, order)), None)
+    own = [] if site else project_sites(services.homes, project_id)
+    first = site or next(iter(first_choices(own, hinted_sites(call, order))), None)
     if known.groups and first in (None, services.homes.site):
         await services.networks.require_can_learn(project_id, known.groups)
     return replace(order, site=site, known=known)

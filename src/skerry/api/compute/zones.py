@@ -7,6 +7,7 @@ from skerry.api.compute.host_services import BINARY
 from skerry.api.compute.hypervisors import all_hosts
 from skerry.api.messages import Response, json_response
 from skerry.api.routing import Access
+from skerry.compute.launching.nearness import project_sites
 
 
 def add_routes(routes: ComputeRoutes) -> None:
@@ -15,7 +16,9 @@ def add_routes(routes: ComputeRoutes) -> None:
 
 
 async def list_zones(call: Call) -> Response:
-    return json_response({"availabilityZoneInfo": await _zones(call)})
+    own = project_sites(call.services.homes, call.request.caller.project_id)
+    zones = [zone for zone in await _zones(call) if not own or zone["zoneName"] in own]
+    return json_response({"availabilityZoneInfo": zones})
 
 
 async def list_zones_with_hosts(call: Call) -> Response:

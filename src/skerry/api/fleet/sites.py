@@ -1,4 +1,4 @@
-"""/fleet/v1/sites: how near each site is, and where a flavor fits."""
+"""/fleet/v1: how near each site is, where a flavor fits, and which sites are a project's."""
 
 from typing import Annotated
 
@@ -7,9 +7,12 @@ from msgspec.structs import asdict
 
 from skerry.api.compute.ages import aged_response
 from skerry.api.compute.fields import Fields, Key, Milliseconds, query
-from skerry.api.messages import Request, Response
+from skerry.api.messages import Request, Response, json_response
 from skerry.api.services import Services
+from skerry.compute.site.admin_calls import known_site
+from skerry.mapper import replace
 from skerry.mapper.ages import Age, Freshness, read_since
+from skerry.models.directory import MAX_PROJECT_SITES, Project
 
 
 class _Query(Fields):
@@ -17,6 +20,31 @@ class _Query(Fields):
     near: Key | None = None
     within_ms: Milliseconds | None = None
     limit: Annotated[int, Meta(ge=1, le=2**31 - 1)] | None = None
+
+
+class _Sites(Fields):
+    sites: Annotated[tuple[Key, ...], Meta(max_length=MAX_PROJECT_SITES)]
+
+
+class _Put(Fields):
+    project_sites: _Sites
+
+
+async def show_project_sites(services: Services, request: Request) -> Response:
+    request.caller.require("reader", project_id := request.params["project_id"])
+    project = await services.identity.accounts.get(Project, project_id)
+    return json_response({"project_sites": {"sites": project.sites}})
+
+
+async def set_project_sites(services: Services, request: Request) -> Response:
+    homes, named = services.homes, request.json(_Put).project_sites.sites
+    if not all(map(homes.topology.find, named)):
+        await services.tokens.copy.catch_up_everywhere()  # It may have joined a moment ago.
+    sites = tuple(known_site(homes, name) for name in dict.fromkeys(named))
+    await services.identity.accounts.update(
+        request.caller, Project, request.params["project_id"], lambda old: replace(old, sites=sites)
+    )
+    return json_response({"project_sites": {"sites": sites}})
 
 
 async def list_sites(services: Services, request: Request) -> Response:

@@ -20,6 +20,7 @@ from skerry.api.services import Services
 from skerry.compute.attachments.ports import orders
 from skerry.compute.attachments.ports.floating import no_way_to
 from skerry.compute.attachments.ports.orders import Bound, FloatingFields, PortDetails, Scan
+from skerry.compute.launching.nearness import project_sites
 from skerry.mapper import replace
 from skerry.mapper.ages import Freshness
 from skerry.models.ports import Floating, FloatingRow
@@ -201,6 +202,8 @@ async def _send(
 
     async def attempt() -> orders.Done:
         chosen = await _site_with_port(services, request, port_id, site)
+        if chosen is None and isinstance(order, orders.MakeFloating):
+            chosen = next(iter(project_sites(services.homes, order.project_id)), None)
         return await sites.send(services, request, chosen or services.homes.site, order)
 
     done = await whereabouts.chasing(services, request, attempt)

@@ -11,6 +11,7 @@ from skerry.api.network.selection import Row, in_order, order_of, page_in, page_
 from skerry.api.services import Services
 from skerry.compute.attachments.ports import orders
 from skerry.compute.attachments.ports.orders import Done, PortOrder
+from skerry.compute.launching.nearness import first_choices, project_sites
 from skerry.compute.site.host_admin import SETTINGS
 from skerry.directory.nearby import first_answer
 from skerry.directory.placement import UUID_ID
@@ -120,12 +121,14 @@ def hinted_sites(
 async def site_for_new_port(
     services: Services, request: Request, project_id: str, nic: NicOrder
 ) -> str:
-    """Where its network is hinted or in use, as its server is then most likely to be there.
+    """At the project's own sites, or where its network is hinted or in use, as its server is
+    then most likely to be there.
 
     A free port follows its server, so the endpoint's own site does if none of those answers.
     """
     homes = services.homes
-    if not (liked := hinted_sites(services, project_id, [nic], homes.site)):
+    hinted = hinted_sites(services, project_id, [nic], homes.site)
+    if not (liked := first_choices(project_sites(homes, project_id), hinted)):
         if nic.network_id in share_of(homes.local, project_id).blocks:
             return homes.site
         joins = await services.networks.joins(request.caller, project_id)

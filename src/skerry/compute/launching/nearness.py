@@ -1,11 +1,13 @@
 """Which sites lie within a round trip of another, and how many servers of a flavor fit at each."""
 
 import asyncio
+from collections.abc import Sequence
 
 from msgspec import Struct
 
 from skerry.compute.launching.canvass import Canvass, Question, Room
 from skerry.mapper import Homes
+from skerry.models.directory import Project
 from skerry.net.topology import Topology
 
 # So many of the nearest sites are asked directly. Their regions speak for the others.
@@ -18,6 +20,20 @@ class SiteRoom(Struct, frozen=True):
     round_trip_ms: float | None
     # None if the site did not answer, or was not asked.
     fits: int | None
+
+
+def project_sites(homes: Homes, project_id: str) -> list[str]:
+    """Those that an admin has named for it, and that serve. With none, every site is its own."""
+    project = homes.local.get(Project, project_id)
+    if not (project and project.sites):
+        return []
+    served = {site.name for site in homes.topology.served_sites()}
+    return [name for name in project.sites if name in served]
+
+
+def first_choices(own: list[str], hinted: Sequence[str]) -> list[str]:
+    """A project that has its own sites takes no hint at another."""
+    return list(dict.fromkeys([*filter(own.__contains__, hinted), *own] if own else hinted))
 
 
 def sites_near(topology: Topology, origin: str, within_ms: float | None) -> list[str]:

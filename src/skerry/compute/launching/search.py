@@ -139,12 +139,17 @@ class OrderedSearch(Search):
         question: Question,
         order: LaunchOrder,
         hinted: Sequence[str],
+        own: Sequence[str],
     ) -> None:
+        """If the project has its `own` sites, it goes to no other."""
         super().__init__(homes, sites, regions, question)
         near = sites_near(homes.topology, order.near or homes.site, order.within_ms)
+        if own:
+            near, self._scope = [site for site in near if site in own], "of the project's"
         self._ranked = list(dict.fromkeys([site for site in hinted if site in near] + near))
         if order.within_ms is not None:
-            self._scope = f"within {order.within_ms:g} ms of {order.near}"
+            self._scope = "of the project's " * bool(own)
+            self._scope += f"within {order.within_ms:g} ms of {order.near}"
 
     async def _choose(self, left: list[str], within_s: float) -> str | None:
         now = self._homes.runtime.clock.monotonic

@@ -12,7 +12,13 @@ from skerry.compute.idempotency.key_claims import KeyClaims
 from skerry.compute.launch import DECLINED_BEFORE, LAUNCH, Launch
 from skerry.compute.launching import canvass
 from skerry.compute.launching.delays import long_wait
-from skerry.compute.launching.nearness import SiteRoom, room_near, sites_near
+from skerry.compute.launching.nearness import (
+    SiteRoom,
+    first_choices,
+    project_sites,
+    room_near,
+    sites_near,
+)
 from skerry.compute.launching.search import OrderedSearch, Search, not_taken
 from skerry.compute.orders import Launched, LaunchOrder
 from skerry.compute.server_groups.affinity import Overtaken
@@ -60,9 +66,11 @@ class Siting:
             tries, spare_s = _Unkeyed(lambda site: self.launch_at(site, launch)), MIN_ATTEMPT_S
         else:
             tries, spare_s = await self._attempts(launch, project_id), 2 * MIN_ATTEMPT_S
-        may_go_to = partial(self.is_in_range, order)
+        own = project_sites(self._homes, project_id)
+        may_go_to = partial(self._may_go_to, order, own)
         # The first choice is tried without asking whether it has room.
-        first = next(filter(may_go_to, hinted), here if order.near in (None, here) else None)
+        choices = hinted if order.near else first_choices(own, hinted)
+        first = next(filter(may_go_to, (*choices, *[here] * (order.near in (None, here)))), None)
         site, search = tries.under_way or first, None
         while True:
             outcome = await tries.try_at(site, may_go_to) if site else None
@@ -109,8 +117,10 @@ class Siting:
 
     def search(self, launch: Launch, project_id: str, hinted: Sequence[str]) -> Search:
         asking = self._homes, self._sites, self._regions, _question(launch, project_id)
-        if launch.order.near or hinted:
-            return OrderedSearch(*asking, launch.order, hinted)
+        order, own = launch.order, project_sites(self._homes, project_id)
+        if order.near or hinted or own:
+            choices = hinted if order.near else first_choices(own, hinted)
+            return OrderedSearch(*asking, order, choices, own)
         return Search(*asking)
 
     async def survey(
@@ -121,6 +131,13 @@ class Siting:
     def is_in_range(self, order: LaunchOrder, site: str) -> bool:
         topology = self._homes.topology
         return order.near is None or site in sites_near(topology, order.near, order.within_ms)
+
+    def first_choice(self, project_id: str, hinted: Sequence[str]) -> str:
+        choices = first_choices(project_sites(self._homes, project_id), hinted)
+        return choices[0] if choices else self._homes.site
+
+    def _may_go_to(self, order: LaunchOrder, own: list[str], site: str) -> bool:
+        return (not own or site in own) and self.is_in_range(order, site)
 
     def time_for_attempt(self) -> float:
         left_s = time_left(self._clock)
