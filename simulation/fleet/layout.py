@@ -32,6 +32,8 @@ class Layout:
     workers: int = 0
     # As in a large fleet. It takes three regions or more.
     splits_index: bool = False
+    # How many servers each hub has. They are numbered after `sites`, whose last is their parent.
+    hubs: tuple[int, ...] = ()
 
     def groups(self) -> list[Group]:
         groups = []
@@ -41,7 +43,7 @@ class Layout:
         for number, (region, centre) in enumerate(centres.items(), start=1):
             index_nodes = self.index_nodes if region in with_index else 0
             sites = [
-                self._site(index + 1, region, centre)
+                self._site(index + 1, region, centre, self.replicas)
                 for index in range(self.sites)
                 if index * self.regions // self.sites == number - 1
             ]
@@ -50,20 +52,25 @@ class Layout:
                 for n in range(self.region_replicas)
             )
             groups += [*sites, Group(region, "region", number, region, members, True, centre)]
+        parent = [group for group in groups if group.kind == "site"][-1]
+        for number, servers in enumerate(self.hubs, self.sites + 1):
+            hub = self._site(number, parent.region, centres[parent.region], min(servers, 3))
+            groups.append(replace(hub, parent=parent.name))
         regions = with_parts([], [group for group in groups if group.kind == "region"], self.sites)
         if self.splits_index:
             regions = [replace(r, index_parts=((r.name, r.number % INDEX_PARTS),)) for r in regions]
         return list({group.name: group for group in groups + regions}.values())
 
     def host_specs(self, site: str) -> list[HostSpec]:
+        hubs = {f"site-{n:03}": servers for n, servers in enumerate(self.hubs, self.sites + 1)}
         return [
             HostSpec(f"{site}-host-{n:02}", self.host_vcpus, self.host_ram_mb, self.host_disk_gb)
-            for n in range(1, self.hosts + 1)
+            for n in range(1, hubs.get(site, self.hosts) + 1)
         ]
 
-    def _site(self, number: int, region: str, centre: tuple[float, float]) -> Group:
+    def _site(self, number: int, region: str, centre: tuple[float, float], nodes: int) -> Group:
         name = f"site-{number:03}"
-        members = tuple(member(f"{name}/node-{n + 1}", name) for n in range(self.replicas))
+        members = tuple(member(f"{name}/node-{n + 1}", name) for n in range(nodes))
         position = site_position(self.geography, name, centre)
         return Group(name, "site", number, region, members, position=position)
 

@@ -225,6 +225,16 @@ def _no_space(name: str) -> OSError:
 class SimulatedBootMemory:
     def __init__(self) -> None:
         self.content: bytes | None = None
+        self._parts: dict[int, SimulatedBootMemory] = {}
+
+    def part(self, number: int) -> "SimulatedBootMemory":
+        return self._parts.setdefault(number, SimulatedBootMemory())
+
+    def copy(self) -> "SimulatedBootMemory":
+        other = SimulatedBootMemory()
+        other.content = self.content
+        other._parts = {number: part.copy() for number, part in self._parts.items()}
+        return other
 
     def read(self) -> bytes | None:
         return self.content

@@ -253,8 +253,7 @@ class Process:
             child.kill()
         self.network.disconnect(silently=silently)
         # The dying process keeps the old object, so that its `finally` blocks write nowhere.
-        content, self.boot_memory = self.boot_memory.content, SimulatedBootMemory()
-        self.boot_memory.content = content
+        self.boot_memory = self.boot_memory.copy()
         self.loop.die()
         pending, self._pending = self._pending, {}
         for work in pending:

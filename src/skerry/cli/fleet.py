@@ -121,6 +121,7 @@ def import_(fleet_dir: Path, inventory: Path, dry_run: bool) -> None:
         if dry_run:
             return _echo_machines(machines, {})
         with_crew(fleet_dir, lambda crew: versions.require_ready_for_split(crew, groups))
+        with_crew(fleet_dir, lambda crew: versions.require_ready_for_hubs(crew, groups))
         resized = resized_hosts(register.machines(), wanted)
         added = register.add(wanted)
     for machine in resized:

@@ -75,13 +75,17 @@ def _is_retired(topology: Topology, name: str) -> bool:
 
 
 def keepers_for(topology: Topology, image: Image) -> tuple[str, ...]:
-    """Those that it has and that are not retired, and then the nearest to them."""
-    kept = living_sites(topology, image)
-    if 0 < len(kept) < KEEPING_SITES and topology.find(kept[0]):
-        others = (site for site in topology.served_sites() if site.name not in kept)
-        kept += [site.name for site in topology.nearest(kept[0], others)]
+    """Those that it has and that are not retired, and then the nearest to them.
+
+    A hub comes after all of those, so it is a keeper only in a fleet of one large site.
+    """
+    living = living_sites(topology, image)
+    kept = [name for name in living if not ((site := topology.find(name)) and site.parent)]
     count = max(KEEPING_SITES, len({*kept}.intersection(image.keepers)))
-    return tuple(kept[:count]) or image.keepers
+    if living and len(kept) < KEEPING_SITES and topology.find(living[0]):
+        others = (site for site in topology.large_sites() if site.name not in kept)
+        kept += [site.name for site in topology.nearest(living[0], others)]
+    return tuple(dict.fromkeys(kept + living))[:count] or image.keepers
 
 
 def serve_settling(homes: Homes) -> None:

@@ -131,7 +131,7 @@ class Spares:
         sites = [site.name for site in homes.topology.nearest(homes.site, others)]
         far = sites[NEAREST_FIRST:]
         sites[NEAREST_FIRST:] = homes.runtime.random.sample(far, len(far))
-        sites.sort(key=causes.__contains__)
+        sites.sort(key=lambda site: (site in causes, bool(homes.topology.group(site).parent)))
         with suppress(SkerryError):
             return await first_answer([partial(ask, site) for site in sites], OFFER_WITHIN_S)
         return None

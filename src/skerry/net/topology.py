@@ -90,6 +90,8 @@ class Group(msgspec.Struct, frozen=True):
     retired_at_ms: int = 0
     # The operator had removed all of its hosts' agents by then.
     was_emptied: bool = False
+    # Of a hub: the large site that keeps a replica or the witnesses that it has no machines for.
+    parent: str = ""
 
     @property
     def housing(self) -> tuple[str, ...]:
@@ -220,6 +222,10 @@ class Topology:
 
     def served_sites(self) -> list[Group]:
         return self._served_sites
+
+    def large_sites(self) -> list[Group]:
+        """The served sites that are no hubs. Only these are given what other sites depend on."""
+        return [site for site in self._served_sites if not site.parent]
 
     def nodes_of_sites_in(self, region: str) -> list[str]:
         sites = (site for site in self._served_sites if site.region == region)

@@ -1,6 +1,7 @@
 """A replica's files, and the memory that outlives its process but not the boot."""
 
 import asyncio
+import copy
 import os
 import threading
 import weakref
@@ -46,6 +47,32 @@ class BootMemory(Protocol):
     def read(self) -> bytes | None: ...
 
     def write(self, data: bytes) -> None: ...
+
+    def part(self, number: int) -> "BootMemory":
+        """As many bytes again, for each number from 1 on."""
+
+
+class PrefixedDisk:
+    """Those files of a disk whose names begin in one way."""
+
+    def __init__(self, disk: Disk, prefix: str) -> None:
+        self._disk, self._prefix = disk, prefix
+
+    async def names(self) -> list[str]:
+        names, prefix = await self._disk.names(), self._prefix
+        return [name.removeprefix(prefix) for name in names if name.startswith(prefix)]
+
+    def read(self, name: str, offset: int = 0, length: int | None = None) -> Awaitable[bytes]:
+        return self._disk.read(self._prefix + name, offset, length)
+
+    def write_synced(self, name: str, offset: int, data: bytes) -> asyncio.Future[None]:
+        return self._disk.write_synced(self._prefix + name, offset, data)
+
+    def replace(self, name: str, chunks: Iterable[bytes]) -> Awaitable[None]:
+        return self._disk.replace(self._prefix + name, chunks)
+
+    def remove(self, name: str) -> Awaitable[None]:
+        return self._disk.remove(self._prefix + name)
 
 
 class DirectoryDisk:
@@ -150,20 +177,28 @@ class DirectoryDisk:
 class FileBootMemory:
     """A file that is never synced, best on a tmpfs. It names its boot, so any place is safe."""
 
+    _whole: "FileBootMemory"
+
     def __init__(self, path: Path | str) -> None:
         Path(path).parent.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._descriptor = private_opener(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW)
         _close_when_dropped(self, [self._descriptor])
         # Where the system does not name its boots, no mark outlives its process.
         self._boot = BOOT_ID.read_bytes() if BOOT_ID.exists() else os.urandom(16)
+        self._offset, self._size = 0, len(self._boot) + 1 + MAX_MARK_BYTES
+
+    def part(self, number: int) -> "FileBootMemory":
+        part = copy.copy(self)
+        part._offset, part._whole = number * self._size, self  # Which keeps the file open.
+        return part
 
     def read(self) -> bytes | None:
-        stored = os.pread(self._descriptor, len(self._boot) + 1 + MAX_MARK_BYTES, 0)
+        stored = os.pread(self._descriptor, self._size, self._offset)
         boot, mark = stored[: len(self._boot)], stored[len(self._boot) :]
         return mark[1 : 1 + mark[0]] if boot == self._boot and mark else None
 
     def write(self, data: bytes) -> None:
-        os.pwrite(self._descriptor, self._boot + bytes((len(data),)) + data, 0)
+        os.pwrite(self._descriptor, self._boot + bytes((len(data),)) + data, self._offset)
 
 
 def _close_when_dropped(owner: object, descriptors: Iterable[int]) -> None:

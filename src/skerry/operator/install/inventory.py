@@ -12,6 +12,7 @@ from skerry.net.topology import group_of
 from skerry.node.config import check_api_url, parse_address
 
 GROUP_SIZES = (3, 5)
+HUB_SIZES = GROUP_SIZES
 # A certificate's common name holds 64 bytes, and a node's name is "GROUP/NODE".
 MAX_NAME_BYTES = 64
 _NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]*")
@@ -25,10 +26,12 @@ class Site(Struct, frozen=True):
     name: str
     region: str
     position: tuple[float, ...] = ()
+    # It makes the site a hub.
+    parent: str = ""
 
     def __post_init__(self) -> None:
-        check_name(self.name)
-        check_name(self.region)
+        for name in (self.name, self.region, self.parent or self.name):
+            check_name(name)
 
 
 class Machine(Struct, frozen=True, omit_defaults=True):

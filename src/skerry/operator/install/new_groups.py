@@ -15,6 +15,7 @@ from skerry.net.topology import Group, Member
 from skerry.operator.install.index_places import choose_index_regions, with_parts
 from skerry.operator.install.inventory import (
     GROUP_SIZES,
+    HUB_SIZES,
     Inventory,
     Machine,
     Site,
@@ -42,12 +43,24 @@ def plan_additions(
                 f"The fleet already has {site.name}, with another position. Nothing was imported. "
                 "A position cannot be changed, so leave its `x_ms` and `y_ms` empty."
             )
-    live_sites = {g.name for g in groups if g.kind == "site" and not g.retired}
-    site_names = live_sites | {site.name for site in new_sites}
+        if old and site.parent not in ("", old.parent):
+            raise Conflict(
+                f"The fleet already has {site.name}, and its parent is not {site.parent}. Nothing "
+                "was imported. Leave its `parent` empty, or see `skerry site set-parent`."
+            )
+    parents = {g.name: g.parent for g in groups if g.kind == "site" and not g.retired}
+    parents |= {site.name: site.parent for site in new_sites}
+    site_names = parents.keys()
+    for site in new_sites:
+        if site.parent and parents.get(site.parent) != "":
+            what = "a hub itself" if site.parent in parents else "not a site of the fleet"
+            raise Invalid(f"The parent of {site.name} is {site.parent}, which is {what}.")
     nodes: defaultdict[str, list[Machine]] = defaultdict(list)
     for machine in new_machines:
         if machine.site not in site_names:
             raise Invalid(f"{machine.name} is at {machine.site}, which is not a site of the fleet.")
+        if machine.role == "region" and parents[machine.site]:
+            raise Invalid(at_a_hub(machine))
         if machine.group in known:
             raise Conflict(
                 f"{machine.name} would join {machine.group}, which exists. An import does not "
@@ -70,23 +83,30 @@ def plan_additions(
             )
         if region not in known:
             numbers["region"] += 1
-            members = _members(region, nodes[region], is_region=True)
+            members = _members(region, nodes[region], GROUP_SIZES, is_region=True)
             sites = [site for site in new_sites if site.region == region]
-            _check_spread(region, members, len(sites))
+            large = [site for site in sites if not site.parent]
+            _check_spread(region, members, len(large) or 1)
             # A region's first site keeps its pool of quota rights, which the others wait for.
-            hub, centre = most_central(sites), _centre(sites)
-            first, central = new_sites.index(sites[0]), new_sites.index(hub)
-            new_sites[first], new_sites[central] = hub, sites[0]
+            depot, centre = most_central(large or sites), _centre(sites)
+            first, central = new_sites.index(sites[0]), new_sites.index(depot)
+            new_sites[first], new_sites[central] = depot, sites[0]
             added.append(
                 Group(region, "region", numbers["region"], region, members, not groups, centre)
             )
     added = _with_indexes(groups, added, len(site_names))
     for number, site in zip(_site_numbers(numbers["site"], networks), new_sites, strict=False):
-        members = _members(site.name, nodes[site.name], is_region=False)
-        added.append(Group(site.name, "site", number, site.region, members, False, site.position))
+        sizes = HUB_SIZES if site.parent else GROUP_SIZES
+        members = _members(site.name, nodes[site.name], sizes, is_region=False)
+        group = Group(site.name, "site", number, site.region, members, False, site.position)
+        added.append(replace(group, parent=site.parent))
     if not groups and not added:
         raise Invalid("A fleet needs at least one site.")
     return added, new_machines
+
+
+def at_a_hub(node: Machine) -> str:
+    return f"{node.name} is at {node.site}, which is a hub. A region's node needs a large site."
 
 
 def _site_numbers(last: int, networks: Iterable[str]) -> Iterator[int]:
@@ -155,10 +175,17 @@ def _check_spread(region: str, members: tuple[Member, ...], sites: int) -> None:
         )
 
 
-def _members(group: str, nodes: list[Machine], *, is_region: bool) -> tuple[Member, ...]:
-    if len(nodes) not in GROUP_SIZES:
-        kind = "region nodes" if is_region else "nodes"
-        raise Invalid(f"{group} has {len(nodes)} {kind}, and needs 3 or 5.")
+def _members(
+    group: str, nodes: list[Machine], sizes: tuple[int, ...], *, is_region: bool
+) -> tuple[Member, ...]:
+    if len(nodes) not in sizes:
+        kind, needed = "region nodes" if is_region else "nodes", ", ".join(map(str, sizes[:-1]))
+        advice = " To make it a hub, give it a `parent`." * (
+            len(nodes) in HUB_SIZES and not is_region
+        )
+        raise Invalid(
+            f"{group} has {len(nodes)} {kind}, and needs {needed} or {sizes[-1]}.{advice}"
+        )
     return tuple(
         Member(n.name, n.site, n.address, n.wan_address or n.address, is_region and n.keeps_index)
         for n in nodes

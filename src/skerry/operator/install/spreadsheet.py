@@ -21,13 +21,14 @@ MAX_REPORTED_FAULTS = 10
 REQUIRED_COLUMNS = ("site", "kind", "name")
 COLUMNS = (
     *REQUIRED_COLUMNS,
+    "parent",
     *("region", "address", "wan_address", "api", "vcpus", "ram_mb", "disk_gb", "x_ms", "y_ms"),
 )
 KINDS = ("node", "region_node", "index_node", "host")
 _WHOLE_NUMBER = re.compile(r"\+?(\d+|[1-9]\d{0,2}([ ,.'\u2019\u00a0\u202f])\d{3}(?:\2\d{3})*)")
 _MAY_HAVE_DECIMALS = re.compile(r"\+?\d{1,3}([.,])\d{3}")
 _ZERO_DECIMALS = re.compile(r"[.,]0{1,2}$")
-_MAY_BE_DIGITS = ("site", "name", "region", "vcpus", "ram_mb", "disk_gb", "x_ms", "y_ms")
+_MAY_BE_DIGITS = ("site", "name", "region", "parent", "vcpus", "ram_mb", "disk_gb", "x_ms", "y_ms")
 # A size that no host has, and then what may be the rest of it.
 _SPLIT_SIZE = {"ram_mb": r"\d{1,3},\d{3}", "disk_gb": r"\d{1,2},\d{3}"}
 # A formula that failed leaves "#N/A", "#REF!", "#NAME?" or the like.
@@ -154,8 +155,13 @@ def _note_site(sites: dict[str, Site], row: Row) -> None:
         raise ValueError(f"{name} is in {known.region} on an earlier line, and in {region} here")
     if known and position and known.position not in ((), position):
         raise ValueError(f"{name} has another position on an earlier line")
+    parent = row["parent"] or (known.parent if known else "")
+    if known and known.parent not in ("", parent):
+        raise ValueError(f"{name} has the parent {known.parent} on an earlier line")
     if region:
-        sites[name] = Site(name, region, position or (known.position if known else ()))
+        sites[name] = Site(name, region, position or (known.position if known else ()), parent)
+    elif parent:
+        raise ValueError(f"`region` is empty on the first row of {name}")
 
 
 def _note_replica(lines: dict[tuple[str, str, str], int], machine: Machine, line: int) -> None:

@@ -188,7 +188,8 @@ class _Survey:
         chosen = holders[:KEEPING_SITES]
         if len(chosen) == KEEPING_SITES:
             return chosen
-        nearest = (site.name for site in self._topology.nearest(holders[0], self._others))
+        around = self._topology.nearest(holders[0], self._others)
+        nearest = (site.name for site in sorted(around, key=lambda site: bool(site.parent)))
         candidates = iter(dict.fromkeys([*image.keepers, *image.staged_at, *nearest]))
         while len(chosen) < KEEPING_SITES and (some := list(islice(candidates, CALLS_AT_ONCE))):
             await self._take_stock(some)

@@ -149,6 +149,13 @@ def _require_gone(crew: Crew, name: str, statuses: dict[str, Status | SkerryErro
             f"{listed(guests)} stands at {name}. Nothing was changed. Move it first, with "
             "`skerry group replace NODE --site OTHER --address HOST:PORT`."
         )
+    if hubs := [
+        each.name for each in crew.register.groups() if each.parent == name and not each.retired
+    ]:
+        raise Conflict(
+            f"{name} is the parent of {listed(hubs)}. Nothing was changed. Give them another "
+            f"first, with `skerry site set-parent --from {name}`."
+        )
     if alive := [member for member, status in statuses.items() if isinstance(status, Status)]:
         raise Conflict(
             f"{name} is not gone: {listed(alive)} answered. Nothing was changed. Stop its nodes "

@@ -8,7 +8,7 @@ from skerry.directory.taking_back import Word
 from skerry.monitoring.health import of_voters, voters_among
 from skerry.net.topology import Group, Member, group_of
 from skerry.operator.install.inventory import Machine
-from skerry.operator.install.new_groups import check_addresses
+from skerry.operator.install.new_groups import at_a_hub, check_addresses
 from skerry.operator.install.token_keys import signing_with
 from skerry.operator.repair import going_back, logbook
 from skerry.operator.repair.crew import Crew, first_unwell, listed
@@ -264,7 +264,8 @@ def node_named(crew: Crew, name: str) -> Machine:
 def _place(
     crew: Crew, group: Group, machine: Machine, keeps_index: bool, awaits_promotion: bool
 ) -> None:
-    crew.site(machine.site)
+    if crew.site(machine.site).parent and group.kind == "region":
+        raise Invalid(f"{at_a_hub(machine)} Nothing was changed.")
     if group.kind == "site" and (machine.site != group.name or keeps_index):
         raise Invalid("--site and --index are only for a region's node.")
     if group.kind == "region" and machine.api:

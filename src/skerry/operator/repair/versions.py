@@ -18,7 +18,7 @@ from skerry.operator.connection import STATUS_TIMEOUT_S
 from skerry.operator.install.inventory import Machine
 from skerry.operator.repair.crew import Crew, listed
 from skerry.runtime.errors import Conflict, OutcomeUnknown, Unavailable
-from skerry.runtime.release import V0_8
+from skerry.runtime.release import V0_8, V0_9
 
 
 async def of_nodes(crew: Crew, groups: Iterable[Group] = ()) -> dict[str, str]:
@@ -48,15 +48,31 @@ def refuse_too_old(versions: dict[str, str]) -> None:
 
 async def refuse_unfinished_upgrade(crew: Crew) -> None:
     """A silent group may have kept the last upgrade from ending, though every node heard is new."""
-    topology, editor = crew.operator.topology, Editor(crew.operator.homes)
-    asked = (editor.fetch(Tick, (first_tick_of(topology, home.name),)) for home in topology.homes())
     with suppress(Unavailable, OutcomeUnknown):
-        if all(tick and tick.format < V0_8 for tick, _ in await asyncio.gather(*asked)):
+        if all(tick and tick.format < V0_8 for tick in await _ticks(crew)):
             raise Conflict(
                 f"The upgrade to {OLDEST_BESIDE} has not ended at every site and region. Nothing "
                 f"was changed. With {OLDEST_BESIDE}, upgrade or retire each one that `skerry "
                 "doctor` names. Then run this again."
             )
+
+
+async def _ticks(crew: Crew) -> list[Tick | None]:
+    topology, editor = crew.operator.topology, Editor(crew.operator.homes)
+    asked = (editor.fetch(Tick, (first_tick_of(topology, home.name),)) for home in topology.homes())
+    return [tick for tick, _ in await asyncio.gather(*asked)]
+
+
+async def require_ready_for_hubs(crew: Crew, added: Iterable[Group]) -> None:
+    """An older node drops a hub's parent from its map. A fleet that has yet to run has none."""
+    groups = crew.register.groups()
+    is_first = any(g.parent for g in added) and not any(g.parent for g in groups)
+    has_run = any(group.kind == "region" and group.is_enrolled for group in groups)
+    if is_first and has_run and all(tick and tick.format < V0_9 for tick in await _ticks(crew)):
+        raise Conflict(
+            f"Hubs need version {VERSION} at every site and region. Nothing was imported. Upgrade "
+            "or retire each one that `skerry doctor` names, and then run this again."
+        )
 
 
 def require_present(versions: dict[str, str], operation: str) -> None:

@@ -48,7 +48,7 @@ def candidates(topology: Topology, region: str) -> list[str]:
     """The best first. The regions take turns, so that one area's power cut takes few of them."""
     housing = topology.group(region).housing
     by_region = {each.name: list[str]() for each in topology.nearest(region, topology.regions())}
-    for site in sorted(topology.served_sites(), key=lambda site: site.name in housing):
+    for site in sorted(topology.large_sites(), key=lambda site: site.name in housing):
         by_region.setdefault(site.region, []).append(site.name)
     return list(filter(None, chain(*zip_longest(*by_region.values()))))
 

@@ -199,7 +199,7 @@ class Deposits:
         if local.row(Trustees, homes.group) or DEPOSITS.is_pending(local):
             return True
         is_upgraded = self._is_fleet_upgraded(local) and group_uses(local, V0_8)
-        return is_upgraded and bool(homes.topology.served_sites())
+        return is_upgraded and bool(homes.topology.large_sites())
 
     def _may_count(self) -> bool:
         """Not while a copy would lack what the sites have yet to tell, unless it says so itself."""
