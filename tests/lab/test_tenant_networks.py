@@ -187,6 +187,10 @@ def test_guests_at_two_sites_reach_their_groups_members(make_real_fleet, tmp_pat
             site.launch_on(tenant, 2, subnet, "site-003", port_first=tenant == "red")
         reached = {f"{t}{n}": {f"{t}{3 - n}:80"} for t in site.tenants for n in (1, 2)}
         site.expect(**reached)
+        for name in (SITE, "site-003"):
+            asked = [*site.inside(f"{name}/libvirt"), "nft", "list", "set", "ip", "skerry"]
+            sets = [subprocess.check_output([*asked, each]) for each in ("far_peers", "keyless")]
+            assert [b"elements" in each for each in sets] == [True, False]
         site.lab.cut("site-003")
         site.expect(red1=set())
         site.lab.heal()

@@ -119,6 +119,18 @@ def test_hosts_learn_the_far_ports_that_theirs_can_reach_and_no_others(
     assert east.reaches() == {west.way} != {before}
 
 
+def test_a_hosts_key_goes_with_its_ways_and_only_a_new_one_replaces_it(fleet, boot, neutron):
+    network = neutron.network()
+    east, west = boot(EAST, network), boot(WEST, network)
+    driver = west.site.hypervisor
+    for told_key, published in ((b"1" * 32, b"1" * 32), (b"", b"1" * 32), (b"2" * 32, b"2" * 32)):
+        driver.hosts = [replace(host, tunnel_key=told_key) for host in driver.hosts]
+        west.site.agent.kill()
+        west.site.agent.start()
+        fleet.world.run_for(5)
+        assert east.reaches() == {replace(west.way, key=published)}
+
+
 def test_only_hosts_whose_guests_talk_learn_of_each_other(fleet, boot, neutron):
     network = neutron.network()
     east, quiet, west, other, north = (

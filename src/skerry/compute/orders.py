@@ -172,6 +172,8 @@ class HostSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     layout: Layout | None = None
     # Its BMC must give the same. By default, the one that libvirt reads from the firmware.
     system_uuid: UUID | None = None
+    # Set by the driver: the public key of its guard, once that has answered.
+    tunnel_key: bytes = b""
 
     @property
     def shape(self) -> Shape:

@@ -17,6 +17,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from skerry.agent.guard.names import WIREGUARD_GROUP
 from skerry.agent.libvirt.settings import LibvirtSettings
 from skerry.lab import switches
 from skerry.lab.folder import Folder
@@ -187,6 +188,9 @@ def run_libvirt(folder: Folder, name: str, site: str) -> None:
     socket = guard_socket_in(directory)
     make_private_directory(socket.parent)
     socket.unlink(missing_ok=True)
+    # `wireguard-go` outlives a guard, and ends with its link. This process's end closes the pipe.
+    sweeping = f"cat; ip link delete group {WIREGUARD_GROUP}"
+    _sweeper = subprocess.Popen(["sh", "-c", sweeping], stdin=subprocess.PIPE)
     guard = _start_guard(socket)
     machine = start_system_libvirt(directory, make_private_directory(folder.data_dir(agent)))
     while not socket.exists() and guard.poll() is None:

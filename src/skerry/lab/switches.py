@@ -37,7 +37,9 @@ LOOK_EVERY_S = 0.2
 @functools.cache
 def why_no_switches() -> str | None:
     """What this machine lacks, if anything. A lab's NICs then lead nowhere."""
-    lacking = [name for name in ("nft", "ip", "tc") if shutil.which(name) is None]
+    lacking = [
+        name for name in ("nft", "ip", "tc", "wg", "wireguard-go") if shutil.which(name) is None
+    ]
     if not BRIDGE_HOOKS.exists():
         lacking.append("the kernel's br_netfilter")
     if subprocess.run(["unshare", "--net", "true"], capture_output=True).returncode:

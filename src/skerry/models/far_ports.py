@@ -5,7 +5,7 @@ from ipaddress import IPv4Address, IPv4Network
 
 import msgspec
 
-from skerry.mapper import Record, model
+from skerry.mapper import Reader, Record, model
 from skerry.models.filters import FarNic, tenant_mac
 from skerry.models.plans import Blocks
 
@@ -50,6 +50,18 @@ class Tie(msgspec.Struct, frozen=True, array_like=True, gc=False):
     far: str
     # When it was last known to be in use, by this site's clock.
     used_ms: int = 0
+
+
+@model("tunnel_key", home="site", key=("host",))
+class TunnelKey(Record, kw_only=True, frozen=True):
+    """A host keeps it until it tells another, so its packets never go back to plain text."""
+
+    host: str
+    key: bytes
+
+
+def key_of(reader: Reader, host: str) -> bytes:
+    return found.key if (found := reader.get(TunnelKey, host)) else b""
 
 
 @model("block_map", home="site", key=("project_id",), is_cached=True)

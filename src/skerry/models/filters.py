@@ -27,6 +27,8 @@ MAX_WANTS = 1024
 SHARED_DOMAIN = 1 << 8
 # Among unread sites: all that have no far port, as a restored site has yet to learn its peers.
 OTHER_SITES = "*"
+# Of no key, and of WireGuard's.
+KEY_SIZES = (0, 32)
 
 Direction = Literal["ingress", "egress"]
 Mac = Annotated[str, Meta(pattern=r"\A[0-9a-f]{2}(:[0-9a-f]{2}){5}\Z")]
@@ -169,9 +171,13 @@ class FarNic(Struct, frozen=True, array_like=True, gc=False):
     # Its host's end of the tunnel, and the id that its network has there.
     end: str
     network: Vni
+    # That host's public key. Only one that still runs 0.8.0 has none, and takes plain packets.
+    key: bytes = b""
 
     def __post_init__(self) -> None:
         _check(IPv4Address, self.end)
+        if len(self.key) not in KEY_SIZES:
+            raise ValueError("That is no WireGuard key")
 
 
 class Segment(Struct, frozen=True):
@@ -271,6 +277,10 @@ class Filters(Struct, frozen=True):
         for segment in self.networks.values():
             ends.setdefault(segment.domain, set()).update(each.end for each in segment.far)
         return {vni: ends[each.domain] for vni, each in self.networks.items() if ends[each.domain]}
+
+    def far_keys(self) -> dict[str, bytes]:
+        """By their hosts' ends."""
+        return {way.end: way.key for each in self.networks.values() for way in each.far if way.key}
 
 
 def _check(kind: Callable[[str], object], *texts: str | None) -> None:

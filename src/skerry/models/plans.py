@@ -15,7 +15,8 @@ from skerry.models.filters import Direction
 from skerry.models.ports import Port, Trail
 
 # VXLAN takes 50 of an ordinary link's 1,500 bytes.
-MAX_MTU = 1450
+# A packet of the second crosses a WAN of 1,500 whole, inside VXLAN and WireGuard.
+MAX_MTU, DEFAULT_MTU = 1450, 1390
 MAX_NETWORKS = 255
 MAX_HINTS = 16
 MAX_TAGS = 50

@@ -5,7 +5,10 @@ VXLAN ids, so that red's at one site are blue's at the other. Red has two networ
 """
 
 import asyncio
+import os
 import struct
+import subprocess
+import sys
 import time
 from contextlib import ExitStack, closing, suppress
 from ipaddress import IPv4Address
@@ -14,7 +17,7 @@ from typing import NamedTuple
 import pytest
 from msgspec.structs import replace
 
-from skerry.agent.guard.names import FAR_VXLAN_PORT, VXLAN_PORT
+from skerry.agent.guard.names import FAR_VXLAN_PORT, VXLAN_PORT, WIREGUARD_GROUP
 from skerry.agent.guard.protocol import FAR_MEMBERS_LAST_S, await_wants
 from skerry.agent.guard.wants import NAME_USED_EVERY_S
 from skerry.models.filters import (
@@ -30,6 +33,7 @@ from skerry.models.filters import (
     mac_of,
     router_mac,
 )
+from skerry.models.plans import DEFAULT_MTU, MAX_MTU
 from tests.agent.guard.test_tenant_networks import OUT, routed
 from tests.agent.guard.wire import EVERYONE, HOST, Wire, arp, in_udp, packet
 from tests.agent.machines import need_networks
@@ -48,6 +52,7 @@ ELSEWHERE = {
     name: ((first := int(IPv4Address(f"192.168.{number}.20")), first + 100),)
     for name, number in (("front", 1), ("back", 2), ("blue", 1))
 }
+AS_IN_0_8 = [b""] * len(ENDS)
 # On the first host, and on its site's own network.
 STRANGER = Nic("10.0.0.9", mac_of("10.0.0.9", "green"))
 
@@ -69,7 +74,7 @@ GUESTS = {
 RED_1, RED_2, RED_3, BACK = (GUESTS[name].nic for name in ("red1", "red2", "red3", "back"))
 
 
-def filters_of(host, guests, members):
+def filters_of(host, guests, members, keys):
     """Every port admits only the group's members. Each is one unless `members` are named."""
     vnis = VNIS[site := SITES[host]]
     domains = vnis | {"back": vnis["front"]}
@@ -78,7 +83,9 @@ def filters_of(host, guests, members):
 
     def segment(name):
         ways = (
-            FarNic(g.nic, ENDS[g.host], VNIS[SITES[g.host]][name]) for g in far if g.network == name
+            FarNic(g.nic, ENDS[g.host], VNIS[SITES[g.host]][name], keys[g.host])
+            for g in far
+            if g.network == name
         )
         return Segment(domains[name], 1450, near, tuple(ways), elsewhere=ELSEWHERE[name])
 
@@ -120,21 +127,26 @@ class Sites:
                 ip route add default via {end.rpartition(".")[0]}.254""")
         for host in hosts[:2]:
             host.shell(f"timeout 20 sh -c 'until busybox ping -c 1 -W 1 {ENDS[2]}; do :; done'")
+        self.keys = [host.order(Filters()).key for host in hosts]
+        self.wan = wan
 
-    def order(self, guests=GUESTS, members=(), age_s=0):
-        self.guests = guests
+    def order(self, guests=GUESTS, members=(), age_s=0, keys=None):
+        self.guests, keys = guests, keys or self.keys
         for number, host in enumerate(self.hosts):
-            assert host.order(filters_of(number, guests, members), age_s=age_s).error is None
+            assert host.order(filters_of(number, guests, members, keys), age_s=age_s).error is None
 
     def reached(self, name, sent, looked_for=None, host=0):
         self.hosts[self.guests[name].host if name in self.guests else host].write(name, sent)
-        return {
-            tap
-            for _ in range(2)
-            for tap, guest in self.guests.items()
-            for arrived in self.hosts[guest.host].frames_at(tap, 0.005)
-            if (looked_for or sent[-16:]) in arrived
-        }
+        # `wireguard-go` passes a packet on after the write has returned.
+        found, began_at = set(), time.monotonic()
+        while time.monotonic() < began_at + (0.1 if found else 0.5):
+            found |= {
+                tap
+                for tap, guest in self.guests.items()
+                for arrived in self.hosts[guest.host].frames_at(tap, 0.005)
+                if (looked_for or sent[-16:]) in arrived
+            }
+        return found
 
 
 @pytest.fixture(scope="module")
@@ -149,6 +161,8 @@ def wired(tmp_path_factory):
 @pytest.fixture
 def sites(wired):
     wired.order()
+    eventually(lambda: wired.reached("red1", packet(RED_1, RED_2)))
+    eventually(lambda: wired.reached("red3", packet(RED_3, RED_2)))
     return wired
 
 
@@ -229,6 +243,8 @@ def test_a_far_host_sends_only_into_the_networks_of_its_own_guests(sites):
         sent = tunnelled(Nic(source, "02:00:00:00:00:fc"), f"{HOST.mac[:-1]}2", *where)
         return sites.reached("wire", sent, host=2)
 
+    assert not arriving(ENDS[1], "front")
+    sites.order(keys=AS_IN_0_8)
     assert arriving(ENDS[1], "front") == {"red2"}
     assert not arriving(ENDS[1], "blue")
     assert not arriving(ENDS[1], "front", VXLAN_PORT)
@@ -237,6 +253,7 @@ def test_a_far_host_sends_only_into_the_networks_of_its_own_guests(sites):
 
 @pytest.mark.parametrize("source", [STRANGER.address, *ENDS[:2]])
 def test_another_tenants_guest_cannot_send_into_a_far_tunnel(sites, source):
+    sites.order(keys=AS_IN_0_8)
     sender = replace(STRANGER, address=source)
     assert not sites.reached("stranger", tunnelled(sender, WAN_MAC, "front"))
     from_the_operators_wire = tunnelled(Nic(ENDS[1], "02:00:00:00:00:fc"), WAN_MAC, "front")
@@ -254,3 +271,100 @@ def test_a_flush_closes_far_tunnels_and_a_new_guard_opens_them(sites):
     assert sites.reached("red1", packet(RED_1, RED_2)) == {"red2"}
     sites.order({name: guest for name, guest in GUESTS.items() if guest.host == 2})
     assert "skvw" not in west.shell("ip link")
+
+
+TAP_THE_WAN = """
+import socket, sys
+tap = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, socket.htons(3))
+tap.bind(("west", 0)), tap.settimeout(0.5), print(flush=True)
+try:
+    while True:
+        print(tap.recv(9000).hex())
+except TimeoutError:
+    pass
+"""
+
+
+def tapped(sites, sent):
+    """The frames on the WAN while red1 sends that."""
+    command = "nsenter", "--net", "--target", str(sites.wan.pid), sys.executable, "-c", TAP_THE_WAN
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as tap:
+        tap.stdout.readline()
+        sites.hosts[0].write("red1", sent)
+        return [bytes.fromhex(line) for line in tap.stdout]
+
+
+def is_readable(sites, size=200):
+    return any(b"S" * 32 in f for f in tapped(sites, in_udp(RED_1, RED_2, 80, b"S" * size)))
+
+
+def test_the_wan_shows_a_tenants_bytes_only_to_and_from_a_host_with_no_key(sites):
+    assert not is_readable(sites)
+    assert sites.reached("red1", packet(RED_1, RED_2)) == {"red2"}
+    sites.order(keys=AS_IN_0_8)
+    assert is_readable(sites)
+
+
+@pytest.mark.parametrize("mtu", [DEFAULT_MTU, MAX_MTU])
+def test_the_largest_packet_arrives_and_the_wan_carries_no_fragment(sites, mtu):
+    sent = in_udp(RED_1, RED_2, 80, os.urandom(mtu - 28), may_split=False)
+    assert sites.reached("red1", sent) == {"red2"}
+    frames = [each for each in tapped(sites, sent) if each[12:14] == b"\x08\0" and len(each) > 100]
+    assert len(frames) == 1 + (mtu > DEFAULT_MTU)
+    assert not any(int.from_bytes(each[20:22]) & 0x3FFF for each in frames)
+
+
+def test_with_wireguard_gone_nothing_leaves_in_plain_text_and_the_guard_brings_it_back(sites):
+    (east := sites.hosts[0]).kill_guard()
+    east.shell(f"ip link delete group {WIREGUARD_GROUP}")
+    assert not is_readable(sites)
+    east.start_guard()
+    eventually(lambda: sites.reached("red1", packet(RED_1, RED_2)) == {"red2"})
+    east.shell(f"ip link delete group {WIREGUARD_GROUP}")
+    eventually(lambda: sites.reached("red1", packet(RED_1, RED_2)) == {"red2"})
+    assert east.order(filters_of(0, GUESTS, (), sites.keys)).key == sites.keys[0]
+
+
+def test_a_host_with_another_key_than_its_site_published_is_not_heard(sites):
+    sites.order(keys=[os.urandom(32), *sites.keys[1:]])
+    assert not sites.reached("red1", packet(RED_1, RED_2))
+    assert not sites.reached("red2", packet(RED_2, RED_1))
+    assert sites.reached("red3", packet(RED_3, RED_2)) == {"red2"}
+
+
+def test_a_peer_reaches_nothing_but_the_tunnels_of_its_own_guests(sites):
+    east, west = sites.hosts[1:]
+    link = f"skw{sites.keys[1].hex()[:12]}"
+    assert "100% packet loss" in east.shell(f"busybox ping -c 1 -W 1 -I {link} {ENDS[2]} || true")
+    for network, reached in (("front", "red2"), ("blue", "blue2")):
+        inner = struct.pack("!II", 8 << 24, VNIS["west"][network] << 8) + packet(RED_3, RED_2)
+        send = f"socket.socket(type=2).sendto(bytes.fromhex('{inner.hex()}'), ('{ENDS[2]}', 4790))"
+        east.shell(f'{sys.executable} -c "import socket; {send}"')
+        has_arrived = any(inner[-16:] in each for each in west.frames_at(reached))
+        assert has_arrived == (network == "front")
+
+
+@pytest.mark.parametrize("key", [bytes(32), b"\1" * 32, "its own", "the sender's", b""])
+def test_a_way_with_a_false_key_or_address_stops_no_other_project(sites, key):
+    key = {"its own": sites.keys[2], "the sender's": sites.keys[0]}.get(key, key)
+    filters, blue = filters_of(0, GUESTS, (), sites.keys), VNIS["east"]["blue"]
+    (way,) = filters.networks[blue].far
+    for end in ("198.18.1.77", ENDS[2]):
+        filters.networks[blue] = replace(
+            filters.networks[blue], far=(replace(way, end=end, key=key),)
+        )
+        assert sites.hosts[0].order(filters).error is None
+        assert sites.reached("red1", packet(RED_1, RED_2)) == {"red2"}
+        assert not is_readable(sites)
+
+
+def test_a_host_that_calls_before_its_peer_knows_it_does_not_wait_for_wireguards_own_retry(sites):
+    for number, host in enumerate(sites.hosts):
+        own = {name: guest for name, guest in GUESTS.items() if guest.host == number}
+        host.order(filters_of(number, own, (), sites.keys))
+    sites.hosts[0].order(filters_of(0, GUESTS, (), sites.keys))
+    assert not sites.reached("red1", packet(RED_1, RED_2))
+    too_late = time.monotonic() + 4.5
+    sites.order()
+    while not sites.reached("red1", packet(RED_1, RED_2)):
+        assert time.monotonic() < too_late

@@ -14,6 +14,7 @@ import subprocess
 import sys
 import time
 
+from skerry.agent.guard.names import WIREGUARD_GROUP
 from skerry.agent.guard.protocol import Order, enforce, tap_of
 from skerry.models.filters import ICMP, TCP, UDP, Nic
 from tests.lab.waiting import eventually
@@ -61,9 +62,9 @@ def packet(sender, receiver, protocol=UDP, port=80, source_port=None):
     return _in_ip(sender, receiver, protocol, body)
 
 
-def in_udp(sender, receiver, port, body):
+def in_udp(sender, receiver, port, body, may_split=True):
     header = struct.pack("!HHHH", 20_000 + next(_tags), port, 8 + len(body), 0)
-    return _in_ip(sender, receiver, UDP, header + body)
+    return _in_ip(sender, receiver, UDP, header + body, 0 if may_split else 0x4000)
 
 
 def complaint(sender, receiver, about):
@@ -121,6 +122,7 @@ class Wire:
 
     def close(self):
         self.kill_guard()
+        self.shell(f"ip link delete group {WIREGUARD_GROUP} || true")
         for tap in self._taps.values():
             os.close(tap)
         self._holder.communicate()

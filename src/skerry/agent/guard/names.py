@@ -7,6 +7,10 @@ BRIDGE_PREFIX, TUNNEL_PREFIX, LEG_PREFIX, OUTSIDE_PREFIX = "skb", "skv", "skl", 
 FAR_TUNNEL_PREFIX = f"{TUNNEL_PREFIX}w"
 # Within a site, and between sites.
 VXLAN_PORT, FAR_VXLAN_PORT = 4789, 4790
+# The link that carries the second, whose name ends in part of its key.
+WIREGUARD_PREFIX, WIREGUARD_PORT = "skw", 4791
+# Of that link. It also marks its packets, and names their routing table.
+WIREGUARD_GROUP = str(0x534B0001)
 
 
 def bridge_of(network: int | None) -> str:

@@ -16,13 +16,15 @@ from skerry.agent.guard.links import ToolFailure
 from skerry.agent.guard.protocol import Order
 from skerry.agent.guard.routers import Routers
 from skerry.agent.guard.tunnels import Tunnels
+from skerry.agent.guard.wireguard import WireGuard
 from skerry.models.filters import Filters, Port
 
 FAILURES = (ToolFailure, OSError, NetlinkError)
 
 
 class Plumbing:
-    def __init__(self) -> None:
+    def __init__(self, wireguard: WireGuard) -> None:
+        self._wireguard = wireguard
         self._tunnels, self._far_tunnels, self._routers = Tunnels(), FarTunnels(), Routers()
         # By domain, in the order of their turns. The site's own network has none.
         self.unfinished: dict[int | None, Iterator[None]] = {}
@@ -41,6 +43,10 @@ class Plumbing:
             found = links.without_spare(found, wanted)
         self._tunnels.keep(found.keys())
         self._far_tunnels.keep(found.keys())
+        try:
+            self._wireguard.match(filters.far_keys())
+        except FAILURES as failure:
+            self.failure = failure
 
         def steps(part: Filters, own: links.Places) -> Iterator[None]:
             yield from self._routers.load_rules(part.routers)

@@ -48,6 +48,8 @@ class Outcome(msgspec.Struct, frozen=True):
     ports: dict[str, str] = {}
     # The address that each of its routers sends from, by that one's MAC address.
     outlets: dict[str, str] = {}
+    # The public one of its WireGuard link. A guard of 0.8.0 has none.
+    key: bytes = b""
 
 
 def tap_of(port_key: str) -> str:

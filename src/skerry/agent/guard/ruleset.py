@@ -46,8 +46,14 @@ _ANSWER, _EVERYONE = "arp operation reply", "ff:ff:ff:ff:ff:ff"
 _END_AND_VNI = "ip saddr . @th,96,24"
 _ADDRESS_AND_BLOCK = "ip daddr . @ll,0,32"
 
-_TUNNELS, _LEGS, _OUTSIDES = (
-    f'"{prefix}*"' for prefix in (names.TUNNEL_PREFIX, names.LEG_PREFIX, names.OUTSIDE_PREFIX)
+_TUNNELS, _LEGS, _OUTSIDES, _WIREGUARD = (
+    f'"{prefix}*"'
+    for prefix in (
+        names.TUNNEL_PREFIX,
+        names.LEG_PREFIX,
+        names.OUTSIDE_PREFIX,
+        names.WIREGUARD_PREFIX,
+    )
 )
 
 # Each with its tap's name, which ends in a hash of its key.
@@ -241,24 +247,18 @@ def _ip_table(
     by_bridge = {f'"{names.bridge_of(vni)}"': zone for vni, zone in ({None: ZONE} | zones).items()}
     cases = ", ".join(f"{bridge} : {zone}" for bridge, zone in by_bridge.items())
     # Before fragments are joined, at -400, or two networks' could make one packet.
-    yield _base_chain("zone", "prerouting priority -450", f"ct zone set iifname map {{ {cases} }}")
-    # Nothing signs a tunnel's packets, so only the site's hosts may send any.
-    peers = _elements(sorted({peer for each in filters.networks.values() for peer in each.peers}))
-    yield f"set peers {{ type ipv4_addr; {peers} }}"
-    strangers = f"udp dport {names.VXLAN_PORT} ip saddr != @peers drop" * bool(filters.networks)
-    # And another site's host only into the networks that its own guests can reach.
-    far = sorted(f"{end} . {vni}" for vni, ends in filters.far_ends().items() for end in ends)
-    yield f"set far_peers {{ typeof {_END_AND_VNI}; {_elements(far)} }}"
-    from_afar = f"udp dport {names.FAR_VXLAN_PORT}"
-    far_strangers = f"{from_afar} {_END_AND_VNI} @far_peers accept", f"{from_afar} drop"
-    yield _base_chain(
-        "tunnels", "input priority 0", strangers, *far_strangers * bool(filters.networks)
+    zoning = (
+        f"ct zone set iifname map {{ {cases} }}",
+        f"iifname {_WIREGUARD} ct zone set {ZONE - 1}",
     )
+    yield _base_chain("zone", "prerouting priority -450", *zoning)
+    yield from _tunnel_parts(filters)
     routed = (f"{at} . {each}" for at, router in filters.routers.items() for each in router.subnets)
     yield f"set routed {{ type devgroup . ipv4_addr; flags interval; {_elements(routed)} }}"
     yield _base_chain(
         "judge",
         "forward priority 0",
+        f"iifname {_WIREGUARD} drop",
         f"iifname != {{ {', '.join(by_bridge)} }} accept",
         f"meta mark {PASSED} accept",
         "ct state invalid,untracked drop",
@@ -272,6 +272,34 @@ def _ip_table(
         _switch(f"meta mark & {SLOT_MASK}", {str(slot): f"egress_of_{slot}" for slot in slots}),
         "drop",
     )
+
+
+def _tunnel_parts(filters: Filters) -> Iterator[str]:
+    # Nothing signs the packets of a site's own tunnels, so only its hosts may send any.
+    peers = _elements(sorted({peer for each in filters.networks.values() for peer in each.peers}))
+    yield f"set peers {{ type ipv4_addr; {peers} }}"
+    # Another site's host may send only into the networks that its own guests can reach.
+    far = sorted(f"{end} . {vni}" for vni, ends in filters.far_ends().items() for end in ends)
+    yield f"set far_peers {{ typeof {_END_AND_VNI}; {_elements(far)} }}"
+    keyless = {way.end for each in filters.networks.values() for way in each.far if not way.key}
+    yield f"set keyless {{ type ipv4_addr; {_elements(sorted(keyless))} }}"
+    is_far = f"udp dport {names.FAR_VXLAN_PORT}"
+    inward = (
+        f"udp dport {names.VXLAN_PORT} ip saddr != @peers drop",
+        f"{is_far} iifname != {_WIREGUARD} ip saddr != @keyless drop",
+        f"{is_far} {_END_AND_VNI} @far_peers accept",
+        f"{is_far} drop",
+    )
+    is_private = f"{is_far} ip daddr != @keyless"
+    has_any = bool(filters.networks)
+    yield _base_chain(
+        "tunnels", "input priority 0", *inward * has_any, f"iifname {_WIREGUARD} drop"
+    )
+    # Only after VXLAN has routed it, or that would refuse a packet which the link must split.
+    marking = f"{is_private} meta mark set {names.WIREGUARD_GROUP}" * has_any
+    yield _chain("private", "type route hook output priority 0;", marking)
+    astray = f"meta mark {names.WIREGUARD_GROUP} oifname != {_WIREGUARD} drop" * has_any
+    yield _base_chain("astray", "postrouting priority 0", astray)
 
 
 def _tests_of(group: SecurityGroup, number: int) -> list[str]:

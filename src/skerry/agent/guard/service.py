@@ -29,6 +29,7 @@ from skerry.agent.guard.protocol import (
 )
 from skerry.agent.guard.ruleset import MAX_PORTS, ruleset, zones_for
 from skerry.agent.guard.wants import Wants
+from skerry.agent.guard.wireguard import WireGuard, with_one_key_each
 from skerry.models.filters import (
     OTHER_SITES,
     SHARED_DOMAIN,
@@ -56,7 +57,8 @@ class Guard:
         # With all of its filters. None before the first.
         self._order: Order | None = None
         self._zones: dict[int, int] = {}
-        self._plumbing, self.dhcp = Plumbing(), Dhcp()
+        self._wireguard = WireGuard(saved.with_name("key"))
+        self._plumbing, self.dhcp = Plumbing(self._wireguard), Dhcp()
         # None once they have lapsed.
         self._far_members_end_at: float | None = None
         # The ports whose guests have been announced since they last started.
@@ -86,7 +88,7 @@ class Guard:
             if len(sent) > MAX_ORDER_BYTES:
                 raise ValueError(f"It has more than {MAX_ORDER_BYTES} bytes")
             order = msgspec.msgpack.decode(sent, type=Order)
-            filters = _after(self.filters, order)
+            filters = with_one_key_each(_after(self.filters, order), self.filters)
             if max(len(filters.ports), len(filters.networks)) > MAX_PORTS:
                 raise ValueError(f"It has more than {MAX_PORTS} ports or networks")
         except (ValueError, RecursionError, msgspec.DecodeError) as error:
@@ -107,16 +109,18 @@ class Guard:
         }
         routers = filters.routers.values()
         outlets = {r.mac: r.outside.outlet for r in routers if r.outside and r.outside.outlet}
-        return Outcome(self._error, {} if self._error else ready, outlets)
+        return Outcome(self._error, {} if self._error else ready, outlets, self._wireguard.key)
 
     def look(self) -> None:
         """Anybody's change to the firewall may have touched its tables."""
         if has_lapsed := time.monotonic() > (self._far_members_end_at or math.inf):
             self._far_members_end_at = None
-        if self._order and (has_lapsed or self._generation != _generation()):
-            self._apply(self._order)
+        is_lost = self._wireguard.is_lost
+        if self._order and (has_lapsed or is_lost or self._generation != _generation()):
+            self._apply(self._order, is_lost)
         elif self.is_busy:
             self._work()
+        self._wireguard.hurry()
 
     def announce_arrivals(self) -> None:
         """A guest that has moved here may send nothing, and be sought on its old host."""

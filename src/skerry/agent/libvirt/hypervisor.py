@@ -103,8 +103,10 @@ class LibvirtHypervisor:
         machine = Hypervisor(has_kvm, has_network, self._daemon.trouble, self._address)
         machine = replace(machine, foreign=self._room.foreign, filter_trouble=self._ports.trouble)
         machine = replace(machine, tunnel_address=self._settings.tunnel_address)
+        machine = replace(machine, has_old_guard=self._ports.has_old_guard)
+        layout, key = self._daemon.layout, self._ports.tunnel_key
         return [
-            replace(spec, real_guests=True, hypervisor=machine, layout=self._daemon.layout)
+            replace(spec, real_guests=True, hypervisor=machine, layout=layout, tunnel_key=key)
             for spec in self._specs
         ]
 

@@ -47,6 +47,7 @@ class Ports:
         self._outcome = Outcome()
         # As its guard last gave them. Its routers go on while it is down.
         self.outlets: dict[str, str] = {}
+        self.tunnel_key = b""
         self._turn = asyncio.Lock()
         self._saved_taps: frozenset[str] = frozenset()
 
@@ -56,6 +57,10 @@ class Ports:
         if self._settings.bridge and not self._has_users:
             return "Its libvirt daemon is no system daemon, so its guests share a user"
         return self._outcome.error and self._outcome.error[:MAX_ERROR_LENGTH]
+
+    @property
+    def has_old_guard(self) -> bool:
+        return bool(self._settings.bridge) and not (self.tunnel_key or self._outcome.error)
 
     async def open(self, has_users: bool) -> None:
         self._has_users = has_users
@@ -148,6 +153,9 @@ class Ports:
             self._outcome = await enforce(self._settings.guard, order)
             if self._outcome.outlets or not self._outcome.error:
                 self.outlets = self._outcome.outlets
+            if self._outcome.key not in (b"", self.tunnel_key):
+                self.tunnel_key = self._outcome.key
+                self._on_change()
             if self.trouble != before:
                 log.warning("filtering: %s", self.trouble or "works again")
                 self._on_change()

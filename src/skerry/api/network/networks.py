@@ -14,7 +14,7 @@ from skerry.api.network.requests import Labelled, New, labels_of, sent_fields
 from skerry.api.network.selection import Row, values_of
 from skerry.api.services import Services
 from skerry.compute.site.admin_calls import known_site
-from skerry.models.plans import MAX_HINTS, MAX_MTU, Item, Network, Plan
+from skerry.models.plans import DEFAULT_MTU, MAX_HINTS, MAX_MTU, Item, Network, Plan
 from skerry.net.topology import Group
 from skerry.networks import edits
 from skerry.networks.asking import STEP_S
@@ -80,6 +80,7 @@ async def create(services: Services, request: Request) -> Response:
         _require_private(body)
         hints = await known_hints(services, body.availability_zone_hints)
         fields = labels_of(body) | sent_fields(body, "mtu", **_STATES)
+        fields.setdefault("mtu", DEFAULT_MTU)
         item_id = new_item_id(services.homes, project_id)
         made.append(Network(id=item_id, hints=hints, **fields))
     plan = await requests.change(services, request, project_id, add=tuple(made))

@@ -17,7 +17,7 @@ from skerry.compute.filters.project import tunnel_block, vni_of
 from skerry.compute.site.settings import require_all_known
 from skerry.mapper import Homes, Reader, RecordChange
 from skerry.mapper.keys import pack
-from skerry.models.far_ports import FarPage, FarPort, FarSite
+from skerry.models.far_ports import FarPage, FarPort, FarSite, TunnelKey, key_of
 from skerry.models.filters import FarNic, Nic, collapsed
 from skerry.models.plans import Network, Plan, PlanCopy, Share
 from skerry.models.ports import PortRow
@@ -136,6 +136,7 @@ class Publisher:
         if not self._is_watching:
             self._is_watching = True
             homes.watch(Server, self._note_servers)
+            homes.watch(TunnelKey, lambda _: self._note_all())
             homes.topology.watch(self._note_groups)
             for kind in (PortRow, Share, PlanCopy):
                 homes.watch(kind, self._note_rows)
@@ -169,8 +170,11 @@ class Publisher:
 
     def _note_groups(self, groups: list[Group]) -> None:
         if any(group.name == self._homes.site for group in groups):
-            for project_id in list(self._editions):
-                self._note(project_id)
+            self._note_all()
+
+    def _note_all(self) -> None:
+        for project_id in list(self._editions):
+            self._note(project_id)
 
     def _note(self, project_id: str) -> None:
         if self._editions.pop(project_id, None):
@@ -206,7 +210,8 @@ def _pages_of(
         )
         if network and server and end and covers(share, port):
             with suppress(ValueError):  # Its host has an address that no tunnel can end at.
-                way = FarNic(Nic(port.address, port.mac), end, vni_of(block, network))
+                key = key_of(reader, server.host or "")
+                way = FarNic(Nic(port.address, port.mac), end, vni_of(block, network), key)
                 far = _far_port(way, port.groups, port.pairs)
                 listed[f"{network.id} {server.host}"].append(far)
     encoded = {name: msgspec.msgpack.encode(ports) for name, ports in listed.items()}

@@ -119,6 +119,9 @@ def _drivers(reader: Reader) -> Steps:
     for host in (host for host in hosts if host.up and host.format < FORMAT):
         message = "Its agent runs an older release, and is given no step that it does not know."
         yield Finding("old_release", host.name, message)
+    for host in (host for host in hosts if host.hypervisor and host.hypervisor.has_old_guard):
+        message = "Its guard runs an older release, so its packets cross the WAN in plain text."
+        yield Finding("old_release", host.name, f"{message} Restart that.")
     for host in (host for host in hosts if host.filter_trouble and not host.fenced):
         message = f"{host.filter_trouble}. It boots no guest with a NIC, and holds {host.guests}."
         yield Finding("unfiltered", host.name, message)

@@ -18,7 +18,9 @@ from skerry.compute.steps.books import Books
 from skerry.compute.steps.stage import is_awaited
 from skerry.compute.usage import lapses
 from skerry.mapper import Homes, Reader, Transaction, replace
+from skerry.models.far_ports import TunnelKey, key_of
 from skerry.models.fencing import Bmc
+from skerry.models.filters import KEY_SIZES
 from skerry.models.hosts import (
     FAILING_AT,
     NUMBERS_PER_SITE,
@@ -84,6 +86,8 @@ def register(tx: Transaction, site: Group, specs: Sequence[HostSpec]) -> list[Ho
             told = replace(told, system_uuid=spec.system_uuid and str(spec.system_uuid))
         told = replace(told, capacity=told.capacity_at(ratios), up=host.up and not told.trouble)
         host = host if told == host else silence.put_host(tx, told)
+        if spec.tunnel_key and key_of(tx, spec.name) != spec.tunnel_key:
+            tx.put(TunnelKey(host=spec.name, key=spec.tunnel_key))
         registered.append(note_layout(tx, host, spec.layout))
     return registered
 
@@ -121,6 +125,8 @@ def _check(spec: HostSpec) -> None:
         raise Invalid(f"{spec.name[:60]!r} is no host name: use letters, digits, '.', '_' and '-'.")
     if not all(0 < units < MAX_HOST_UNITS for units in (spec.vcpus, spec.ram_mb, spec.disk_gb)):
         raise Invalid(f"The vCPUs, RAM and disk of {spec.name} must each be a positive number.")
+    if len(spec.tunnel_key) not in KEY_SIZES:
+        raise Invalid(f"The tunnel key of {spec.name} is no WireGuard key.")
     try:
         if spec.ip is not None:
             ipaddress.ip_address(spec.ip)
@@ -218,6 +224,7 @@ def remove(tx: Transaction, name: str) -> None:
     if bmc := tx.get(Bmc, name):
         tx.delete(bmc)
     tx.delete(HostImages(host=name))
+    tx.delete(TunnelKey(host=name, key=b""))
     tx.delete(HostLayout(host=name, layout=Layout(())))
     lapses.note_short(tx, host)
     tx.delete(host)
