@@ -98,7 +98,11 @@ def test_a_retired_sites_usage_is_kept_and_its_last_time_is_a_gap(fleet):
     assert [core_seconds(tenant, closed) for tenant in tenants] == pytest.approx(before)
     assert fleet.admin.get(f"{USAGE}?{closed}").expect(200).json["tenant_usages"] == everybody
     assert core_seconds(tenants[0], f"{closed}&availability_zone={FAR}") == pytest.approx(before[0])
-    for query in (ALWAYS, f"{ALWAYS}&complete=true"):
+    assert report(tenants[0], closed).json["sites_without_lines"] == [FAR]
+    assert (
+        "sites_without_lines" not in report(bystander, f"{closed}&complete=true").expect(200).json
+    )
+    for query in (ALWAYS, f"{ALWAYS}&complete=true", f"{closed}&complete=true"):
         assert FAR.encode() in report(tenants[0], query).expect(503).body
     fleet.admin.get(f"{USAGE}?{ALWAYS}").expect(503)
     known = report(tenants[0], f"{ALWAYS}&freshness=true").expect(200).json

@@ -76,6 +76,12 @@ async def _answer(call: Call, project_id: str | None) -> Response:
     sites = _sites_asked(homes, wanted.availability_zone)
     report = await Gathering(homes, question, inquirer).report(sites)
     _require_exact(call, report)
+    summed = report.summed if has_lines else []
+    if summed and wants_every_site(request):
+        raise Unavailable(
+            f"The report would lack the lines of {some_of(summed)}, as a retired site leaves only "
+            "its totals. Leave out complete=true to get whole totals and the other sites' lines."
+        )
 
     period = {"start": start_ms, "stop": max(start_ms, min(end_ms, now_ms))}
     shown = {name: show_exact_time(at_ms) for name, at_ms in period.items()}
@@ -96,9 +102,12 @@ async def _answer(call: Call, project_id: str | None) -> Response:
     for line in report.lines:
         usage_of(line.span.project_id)["server_usages"].append(_server_usage(line))
     name = "tenant_usages" if project_id is None else "tenant_usage"
-    body = {name: list(usages.values()) if project_id is None else usages.get(project_id, {})}
+    body: dict[str, Any] = {
+        name: list(usages.values()) if project_id is None else usages.get(project_id, {})
+    }
     if report.has_more and call.version >= 40:
         body[f"{name}_links"] = next_link(request, report.lines[-1].span.server_id)
+    body |= {"sites_without_lines": summed} if summed else {}
     lacking = tuple(sorted({*report.silent, *(site for site, _, _ in report.gaps)}))
     gaps = {"usage_gaps": [_shown_gap(*gap) for gap in report.gaps]} if report.gaps else {}
     return aged_response(call.services, request, body | gaps, read_since(began_at, lacking))

@@ -38,6 +38,8 @@ class Report(NamedTuple):
     missed: list[str]
     # A site, and a period of which it may have lost some use.
     gaps: list[tuple[str, int, int]]
+    # The retired sites that count in the totals. Their lines have gone with them.
+    summed: list[str]
 
 
 class Gathering:
@@ -66,7 +68,9 @@ class Gathering:
         silent = [site for site in serving if site not in shares]
         gaps = [(site, *gap) for site, share in shares.items() for gap in share.gaps]
         gaps += [(site.name, *gap) for site in retired for gap in self._gaps_of(site)]
-        return Report(totals, *_page(heard, question.servers), split, silent, missed, sorted(gaps))
+        summed = [s.name for s in retired if any(map(any, self._known[s.name].hours.values()))]
+        page = _page(heard, question.servers)
+        return Report(totals, *page, split, silent, missed, sorted(gaps), summed)
 
     async def _hear(self, serving: list[str], retired: list[str]) -> list[str]:
         """Returns those that it needed, and that did not answer."""
