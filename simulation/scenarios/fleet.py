@@ -46,8 +46,8 @@ from skerry.models.directory import Project
 from skerry.models.quota import DEFAULT_LIMIT, NOTHING
 from skerry.net.topology import group_of
 from skerry.quota.usage import shown
+from skerry.store.founding import begin_again
 from skerry.store.snapshot import read_snapshot
-from skerry.store.tables import RESTORED_AT, REVISION_LEAD
 
 log = logging.getLogger(__name__)
 
@@ -208,9 +208,8 @@ class FleetScenario:
         former = self.true_logs[group]
         if former.last >= revision:
             return
-        before, after = former.values, read_snapshot(backup).values
-        after[RESTORED_AT] = b"%d" % revision
-        after.pop(REVISION_LEAD, None)
+        before, (head, after) = former.values, read_snapshot(backup)
+        begin_again(after, head, revision)
         self.true_logs[group] = former.restored(after, revision)
         self.records.former_tails.append(self.true_logs[group].former_tail)
         self._went_back(group, before, after)

@@ -15,8 +15,8 @@ from skerry.runtime.errors import Conflict, Invalid
 from skerry.runtime.release import FORMAT
 from skerry.store.files import ReplicaFiles
 from skerry.store.messages import FORMAT_IN_USE, Base, Config, Entry, HardState, Write
-from skerry.store.snapshot import Snapshot, read_snapshot
-from skerry.store.tables import RESTORED_AT, REVISION_LEAD
+from skerry.store.snapshot import Snapshot, SnapshotHead, read_snapshot
+from skerry.store.tables import RESTORED_AT, REVISION_LEAD, WENT_BACK_FROM
 
 # A restored group must be ahead of every revision and term that its former self handed out, also
 # after an earlier restore of the same backup. No group commits a million entries a second.
@@ -68,13 +68,19 @@ async def restore_replica(
     files = await _empty_files(disk, boot_memory, group_name, runtime)
     base = Base(revision, revision, config)
     floor_ms = max(head.stamp_floor_ms, int(runtime.clock.wall()) * 1000)
-    values[RESTORED_AT] = b"%d" % revision
-    values.pop(REVISION_LEAD, None)
+    begin_again(values, head, revision)
     head = replace(head, base=base, term=revision, stamp_floor_ms=floor_ms, keys=len(values))
     head = replace(head, unwritten=0)
     await files.prepare(Snapshot(head, values).pieces(files.new_salt()))
     await files.append(Write(_first_state(revision), revision, [], revision, base))
     boot_memory.write(b"")
+
+
+def begin_again(values: dict[bytes, bytes], head: SnapshotHead, revision: int) -> None:
+    """Turns a backup's state into that of its restored group."""
+    reached = head.base.index + int(values.pop(REVISION_LEAD, 0))
+    values.setdefault(WENT_BACK_FROM, b"%d %d" % (int(values.get(RESTORED_AT, 0)), reached))
+    values[RESTORED_AT] = b"%d" % revision
 
 
 def _first_state(term: int) -> HardState:

@@ -12,7 +12,14 @@ import msgspec
 from skerry.store.feeds import Feeds
 from skerry.store.outcomes import Outcome, Outcomes, Receipt, ReceiptKeeper
 from skerry.store.snapshot import Snapshot
-from skerry.store.tables import RESTORED_AT, REVISION_LEAD, KeyWrites, Tables
+from skerry.store.tables import (
+    RESTORED_AT,
+    REVISION_LEAD,
+    WENT_BACK_FROM,
+    KeyWrites,
+    Tables,
+    unstaged,
+)
 
 
 class Effect(msgspec.Struct, array_like=True, frozen=True, gc=False):
@@ -63,8 +70,16 @@ class Machine:
 
     def as_if_restored(self, index: int, revision: int) -> Effect:
         """For the entry at `index`: whoever saw a later state than this one must learn so."""
-        revision = max(revision, index + self.tables.revision_lead)
-        return Effect({RESTORED_AT: b"%d" % revision, REVISION_LEAD: b"%d" % (revision - index)})
+        tables = self.tables
+        revision = max(revision, index + tables.revision_lead)
+        writes: KeyWrites = {
+            RESTORED_AT: b"%d" % revision,
+            REVISION_LEAD: b"%d" % (revision - index),
+        }
+        if tables.get(WENT_BACK_FROM) is None:
+            reached = self.written + tables.revision_lead
+            writes[WENT_BACK_FROM] = b"%d %d" % (tables.restored_at, reached)
+        return Effect(writes)
 
     def apply(self, effects: list[Effect], now: float) -> None:
         """Those of the next entries."""
@@ -78,7 +93,7 @@ class Machine:
                 record(revision, writes, tables.layers)
                 tables.apply(revision, writes)
                 if REVISION_LEAD in writes:
-                    self._load_tables(tables.copy(), now)
+                    self._load_tables(unstaged(tables.copy()), now)
                     self.feeds.restart(tables.revision)
             if effect.outcome is not None:
                 self.outcomes.record(effect.request_id, effect.stamp_ms, effect.outcome, now)

@@ -19,9 +19,23 @@ KeyWrites = dict[bytes, bytes | None]
 RESTORED_AT = b"\0restored_at"
 # How far revisions are ahead of the log's indexes, since an accepted loss made them leap.
 REVISION_LEAD = b"\0revision_lead"
+# "RESTORED_AT REVISION", as they were before the group last went back, until a service deletes it.
+# Whoever restores a state that is known to be the newest there is puts only its revision here.
+WENT_BACK_FROM = b"\0went_back_from"
+# Another state can be stored under this prefix, in many entries. Once `STAGED_WHOLE` is there too,
+# it takes the place of the present one at the next loss, all at once.
+STAGED, STAGED_WHOLE = b"\0staged/", b"\0staged_whole"
 # A key starts with its table's name.
 PAST_EVERY_KEY = b"\xff"
 KEYS_A_STEP = 64
+
+
+def unstaged(values: dict[bytes, bytes]) -> dict[bytes, bytes]:
+    """The state that follows an entry which has begun a new epoch."""
+    if STAGED_WHOLE not in values:
+        return values
+    staged = {key[len(STAGED) :]: values[key] for key in values if key.startswith(STAGED)}
+    return staged | {key: values[key] for key in (RESTORED_AT, REVISION_LEAD)}
 
 
 class Frozen:
