@@ -33,6 +33,7 @@ SCENARIOS = (
     "homes",
     "sets",
     "room",
+    "hubs",
 )
 # A seed of a whole fleet costs as much as about twenty of the store's.
 FLEET_EVERY = 100
@@ -69,6 +70,8 @@ class Seed(NamedTuple):
             return cls("room", number)
         if number % (2 * FLEET_EVERY) == FLEET_EVERY - 6:
             return cls("pools", number)
+        if number % FLEET_EVERY == FLEET_EVERY - 8:
+            return cls("hubs", number)
         if number % RESUMPTION_EVERY == 3:
             return cls("resumption", number)
         return cls("failover" if number % FAILOVER_EVERY == 1 else "store", number)

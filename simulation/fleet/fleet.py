@@ -10,6 +10,7 @@ from simulation.world import Process, World
 from skerry.agent.agent import Agent
 from skerry.agent.fake import FakeHypervisor, Faults
 from skerry.agent.keepsakes import Keepsakes
+from skerry.hubs.protocol import first_voters
 from skerry.identity.bootstrap import bootstrap
 from skerry.lab.geography import round_trip_ms
 from skerry.mapper import Homes
@@ -128,8 +129,9 @@ class Fleet:
     def add_group(self, group: Group) -> None:
         """Add the machines of a new site or region, not yet started."""
         self.groups[group.name] = group
+        founders = first_voters(self._topology(), group) if group.parent else None
         for member in group.members:
-            self.add_node(member, founders=[member.name for member in group.members])
+            self.add_node(member, founders or [member.name for member in group.members])
         if group.kind == "site":
             faults = Faults(boot_ms=self.layout.boot_ms)
             hosts = self.layout.host_specs(group.name)
@@ -162,7 +164,12 @@ class Fleet:
     async def _run_agent(self, process: Process) -> Agent:
         rpc = Rpc(process.runtime, process.network, self._topology())
         site = process.identity.site
-        return Agent(rpc, self.hypervisors[site], process.disk, keepsakes=self.keepsakes[site])
+
+        async def runs_a_node() -> bool:
+            return bool(self.groups[site].parent)
+
+        hypervisor, kept = self.hypervisors[site], self.keepsakes[site]
+        return Agent(rpc, hypervisor, process.disk, keepsakes=kept, runs_a_node=runs_a_node)
 
     async def _run_operator(self, process: Process) -> Homes:
         rpc = Rpc(process.runtime, process.network, self._topology())

@@ -33,7 +33,7 @@ def plan(tmp_path):
     return plan
 
 
-@pytest.mark.parametrize("nodes", [3])
+@pytest.mark.parametrize("nodes", [1, 2, 3])
 def test_a_parent_makes_a_site_a_hub(plan, nodes):
     sites = [group for group in plan(*hub_rows(nodes))[0] if group.kind == "site"]
     assert {site.name: site.parent for site in sites if site.parent} == {"alta": "oslo"}
@@ -47,6 +47,7 @@ def test_a_parent_makes_a_site_a_hub(plan, nodes):
         (hub_rows(3, "north"), "parent of alta is north, which is not a site"),
         (hub_rows(3, "alta"), "which is a hub itself"),
         (hub_rows(3) + hub_rows(3, "alta", "vardo"), "which is a hub itself"),
+        (hub_rows(2, ""), "needs 3 or 5. To make it a hub, give it a `parent`"),
         (hub_rows(4), "alta has 4 nodes"),
         (hub_rows(3, "os lo"), "is not a name"),
         (

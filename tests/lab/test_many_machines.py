@@ -13,6 +13,7 @@ from benchmarks.many_machines.meeting import Meeting, host_meeting
 from skerry.lab.plan import Plan, extend, region_sizes
 from skerry.lab.reservations import AddressBlock, held_port
 from skerry.lab.settings import Settings
+from skerry.operator.install.new_groups import plan_additions
 from skerry.runtime.errors import Unavailable
 
 COMMAND = sys.executable, "-m", "benchmarks.many_machines"
@@ -43,7 +44,11 @@ def test_5000_sites_of_mixed_sizes_each_have_an_address():
     extend(plan, dict(enumerate(region_sizes(plan.settings), 1)), [])
     sizes = Counter(len(process.hosts) for process in plan.processes if process.role == "agent")
     assert sizes[40] == 300 and (sizes[1], sizes[2]) == (2350, 1175)
-    assert len({route.listen for route in plan.wan().routes}) == 3 * 5000 + 5 * 250
+    nodes = 2350 + 2 * 1175 + 3 * (1175 + 300) + 5 * 250
+    assert len({route.listen for route in plan.wan().routes}) == nodes
+    hubs_of = Counter(site.parent for site in plan.sites)
+    assert hubs_of.pop("") == 300 and max(hubs_of.values()) < 20
+    plan_additions([], [], plan.inventory)
 
 
 @pytest.mark.slow

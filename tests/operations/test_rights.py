@@ -21,6 +21,8 @@ from tests.operations.rights import RIGHTS
 from tests.operations.rights.callers import ADMIN, OPERATOR, PEER, USER
 
 SITE, REGION, ROGUE = "site-001/node-1", "region-01/node-1", "site-004/node-1"
+# ROGUE is a node of its parent.
+HUB = "site-005/node-1"
 CALLERS = {
     SITE: {
         "operator": "operator",
@@ -44,7 +46,7 @@ CALLERS = {
 @pytest.fixture(scope="module")
 def fleet():
     with World(1) as world:
-        fleet = Fleet(world, Layout(sites=4, regions=2)).start()
+        fleet = Fleet(world, Layout(sites=4, regions=2, hubs=(1,))).start()
         # A real process adds these two, as they need files. No order is carried out here.
         config, path = SimpleNamespace(token_key=None), SimpleNamespace(absolute=str)
         for node in (fleet[SITE], fleet[REGION]):
@@ -75,7 +77,7 @@ def handlers(node):
 
 
 def test_the_table_has_every_call_and_no_other(fleet, methods):
-    served = handlers(fleet[SITE]) | handlers(fleet[REGION])
+    served = handlers(fleet[SITE]) | handlers(fleet[REGION]) | handlers(fleet[HUB])
     assert sorted(RIGHTS) == sorted(served) == sorted(methods)
 
 
@@ -171,10 +173,12 @@ def test_a_call_for_a_user_checks_the_token_where_it_runs(fleet, methods, name):
 @pytest.mark.parametrize("name", [name for name, row in RIGHTS.items() if row <= OPERATOR | PEER])
 def test_another_site_cannot_make_the_calls_of_operators_and_peers(fleet, methods, name):
     rogue, site = fleet[ROGUE], fleet[SITE]
+    if name not in handlers(site) | handlers(fleet[REGION]):
+        rogue, site = site, fleet[HUB]
     written_at = "site-001" if name in site.program.store._writes else "region-01"
     homes, dropped = rogue.program.homes, site.runtime.counts["messages_dropped"]
     if name in site.program.homes.rpc._messages:
-        rogue.call(homes.rpc.send, SITE, methods[name], None)
+        rogue.call(homes.rpc.send, site.name, methods[name], None)
         fleet.world.run_until(lambda: site.runtime.counts["messages_dropped"] > dropped)
         return
     with pytest.raises(Forbidden, match="does not allow"):
@@ -183,5 +187,5 @@ def test_another_site_cannot_make_the_calls_of_operators_and_peers(fleet, method
         elif isinstance(methods[name], Procedure) or name in site.program.store._writes:
             rogue.run(homes.write(written_at, methods[name], None))
         else:
-            at = SITE if name in site.program.homes.rpc._calls else "region-01/node-1"
+            at = site.name if name in site.program.homes.rpc._calls else "region-01/node-1"
             rogue.run(homes.rpc.call(at, methods[name], None, 5))

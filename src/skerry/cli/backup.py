@@ -107,6 +107,15 @@ def backup(
     multiple=True,
     help="With no FILE: do not wait for this host's archive.",
 )
+@click.option("--from-parent", is_flag=True, help="A hub of one or two: take its parent's copy.")
+# As above, for a silent node that may have the newest copy (journal/design/hubs.md).
+@click.option(
+    "--give-up-node",
+    "given_up_nodes",
+    metavar="NODE",
+    multiple=True,
+    help="With --from-parent: do not wait for this node's copy.",
+)
 # It takes a working group back in time. It is off because every write since the backup is lost,
 # also if a finished restore is repeated. Give it to undo harm
 # (journal/design/interrupted-repairs.md).
@@ -119,6 +128,8 @@ def restore(
     name: str,
     file: Path | None,
     given_up_hosts: tuple[str, ...],
+    from_parent: bool,
+    given_up_nodes: tuple[str, ...],
     discard_current: bool,
     **word: Any,
 ) -> None:
@@ -134,19 +145,25 @@ def restore(
     \b
     Examples:
       skerry group restore oslo
+      skerry group restore alta --from-parent
       skerry group restore north backups/north.20270105T020000Z.backup
     """
+    if (file or given_up_hosts) if from_parent else given_up_nodes:
+        raise click.UsageError("--from-parent takes --give-up-node, and no FILE or --give-up-host.")
     if file is None:
+        source = "its parent's copy" if from_parent else "its newest archive"
         if discard_current or any(word.values()):
             raise click.UsageError("That option needs a backup's FILE.")
-        confirm(yes, f"Replace all that the nodes of {name} hold with its newest archive?")
+        confirm(yes, f"Replace all that the nodes of {name} hold with {source}?")
         run_alone(fleet_dir)
         done = with_crew(
             fleet_dir,
-            lambda crew: backups.restore_from_archives(crew, name, given_up_hosts),
+            lambda crew: backups.restore_from_archives(
+                crew, name, given_up_hosts + given_up_nodes, from_parent=from_parent
+            ),
             patience_s,
         )
-        text = f"{name} is restored from its archive."
+        text = f"{name} is restored from {source}."
         if done.was_resumed:
             text += " This finished an earlier restore, and kept what was done since."
         return finish_going_back(as_json, text, [], restored=name, resumed=done.was_resumed)

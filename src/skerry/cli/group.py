@@ -40,6 +40,7 @@ from skerry.operator.repair.site_copies import files_lacked
 from skerry.recovery import Wait
 from skerry.runtime.errors import Invalid, SkerryError
 from skerry.store.interface import Status
+from skerry.store.messages import node_of
 
 REPORT_TIMEOUT_S = 4.0
 
@@ -81,7 +82,9 @@ def status(fleet_dir: Path, as_json: bool, name: str) -> None:
     async def look(crew: Crew) -> tuple[dict[str, Status | SkerryError], tuple[Wait, ...]]:
         statuses = await crew.statuses(crew.group(name).name)
         if any(isinstance(each, Status) and each.can_serve for each in statuses.values()):
-            heard = [member for member, found in statuses.items() if isinstance(found, Status)]
+            heard = [
+                m for m, found in statuses.items() if isinstance(found, Status) and not node_of(m)
+            ]
             with suppress(SkerryError):
                 lacked.update(await files_lacked(crew, name, heard))
             with suppress(SkerryError):
@@ -104,7 +107,10 @@ def status(fleet_dir: Path, as_json: bool, name: str) -> None:
         echo_table(columns, ([row[column] for column in columns] for row in rows))
     for wait in waits:
         click.echo(str(wait), err=as_json)
-    if any(row["health"] != "ok" for row in rows):
+    at_parent = [line for s in statuses.values() if isinstance(s, Status) for line in s.at_parent]
+    for line in at_parent:
+        click.echo(line, err=as_json)
+    if at_parent or any(row["health"] != "ok" for row in rows):
         raise click.exceptions.Exit(1)
 
 

@@ -40,6 +40,10 @@ def _host_size(_ctx: object, _option: object, text: str | None) -> tuple[int, ..
     return tuple(map(int, parts))
 
 
+def _hub_sizes(_ctx: object, _option: object, text: str | None) -> tuple[int, ...] | None:
+    return None if text is None else tuple(click.IntRange(1, MAX_HOSTS)(n) for n in text.split(","))
+
+
 def _percent(_ctx: object, _option: object, value: float | None) -> float | None:
     if value is not None and not 0 <= value <= 50:
         raise click.BadParameter(f"{value} is not from 0 to 50. For more, use `skerry lab cut`.")
@@ -61,9 +65,15 @@ def shape_options(command: F) -> F:
             ),
             click.option(
                 "--large-sites",
-                type=click.IntRange(0, MAX_SITES),
+                type=click.IntRange(1, MAX_SITES),
                 metavar="N",
-                help="Give only so many sites their --hosts, and the others one to six.",
+                help="Give only so many sites their --hosts, and make the others hubs.",
+            ),
+            click.option(
+                "--hub-sizes",
+                callback=_hub_sizes,
+                metavar="N,N...",
+                help="Their servers, in turn.  [default: half 1, a quarter 2, a quarter 3 to 6]",
             ),
             click.option(
                 "--host-size",
@@ -263,12 +273,19 @@ def status(directory: Path, as_json: bool, names: tuple[str, ...]) -> None:
 @dir_option
 @click.option("--sites", type=click.IntRange(1, MAX_SITES), required=True, help="How many more.")
 @click.option("--new-region", is_flag=True, help="Make them a region, instead of joining the last.")
-def grow(directory: Path, sites: int, new_region: bool) -> None:
-    """Add sites, or a region, to the running fleet."""
+@click.option("--machines", type=click.IntRange(1, MAX_HOSTS), help="Make them hubs of so many.")
+@click.option("--parent", metavar="SITE", help="Of those hubs.  [default: a near large site]")
+def grow(
+    directory: Path, sites: int, new_region: bool, machines: int | None, parent: str | None
+) -> None:
+    """Add sites, hubs or a region to the running fleet."""
     from skerry.lab import launch
+    from skerry.lab.plan import Hub
 
-    running = Lab(directory)
-    launch.grow(running, sites, progress(), new_region=new_region)
+    if parent and not machines:
+        raise click.UsageError("Only a hub has a --parent. Say how many --machines it has.")
+    running, hub = Lab(directory), Hub(machines, parent) if machines else None
+    launch.grow(running, sites, progress(), new_region=new_region, hub=hub)
     click.echo(f"The lab now has {len(running.cluster['sites'])} sites.")
 
 

@@ -11,7 +11,7 @@ from skerry.cli.repairs import confirm, finish, publishes_map, wait_option, with
 from skerry.compute.attachments.addresses.network import usable
 from skerry.compute.orders import SettingsChange
 from skerry.compute.site.host_admin import HostAdmin
-from skerry.operator.repair import removal
+from skerry.operator.repair import hubs, removal
 from skerry.operator.repair.crew import Crew
 
 site_argument = click.argument("name", metavar="SITE")
@@ -19,7 +19,7 @@ site_argument = click.argument("name", metavar="SITE")
 
 @click.group()
 def site() -> None:
-    """Change a site's settings, or retire it."""
+    """Change a site's settings or a hub's parent, or retire a site."""
 
 
 @site.command()
@@ -60,6 +60,35 @@ def settings(fleet_dir: Path, as_json: bool, name: str, allow_overlap: bool, **g
         echo_json(values)
     else:
         echo_table(("setting", "value"), values.items())
+
+
+@site.command("set-parent")
+@fleet_option
+@json_option
+@publishes_map
+@click.argument("names", metavar="[HUB]...", nargs=-1)
+@click.option("--from", "former", metavar="SITE", help="Every hub of this parent.")
+@click.option("--to", metavar="SITE", help="[default: for each hub, a near one with few hubs]")
+def set_parent(
+    fleet_dir: Path, as_json: bool, names: tuple[str, ...], former: str | None, to: str | None
+) -> None:
+    """Give hubs another parent. Each then moves its replica or its witnesses there by itself.
+
+    \b
+    Examples:
+      skerry site set-parent --from oslo
+      skerry site set-parent alta --to tromso
+    """
+    if bool(names) == bool(former):
+        raise click.UsageError("Name either the hubs, or their present parent with --from.")
+
+    async def work(crew: Crew) -> dict[str, str]:
+        moving = hubs.hubs_of(crew, crew.site(former).name) if former else names
+        return await hubs.set_parent(crew, moving, to)
+
+    parents = with_crew(fleet_dir, work)
+    text = "\n".join(f"The parent of {hub} is {parent}." for hub, parent in parents.items())
+    finish(as_json, text or f"{former} has no hub.", parents=parents)
 
 
 @site.command()

@@ -48,6 +48,7 @@ def write_cluster_file(
             {
                 "name": site.name,
                 "region": site.region,
+                "parent": site.parent or None,
                 "position": site.position,
                 "api": [node["api"] for node in nodes[site.name]],
                 "nodes": nodes[site.name],

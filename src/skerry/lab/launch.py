@@ -16,7 +16,7 @@ from skerry.lab.control import LOOK_EVERY_S, START_TIMEOUT_S, Lab
 from skerry.lab.creation import Progress, claim_directory, create_lab, enrol
 from skerry.lab.folder import Folder, locked
 from skerry.lab.orders import ReadPlan, Reserve
-from skerry.lab.plan import Plan, extend, region_sizes
+from skerry.lab.plan import Hub, Plan, extend, region_sizes
 from skerry.lab.readiness import wait_until_serving
 from skerry.lab.reservations import AddressBlock
 from skerry.lab.settings import CHANGEABLE, MAX_SITES_ON_ONE_MACHINE, Settings
@@ -117,7 +117,12 @@ def after_power_loss(lab: Lab, machine: int, cut: list[str]) -> None:
 
 
 def grow(
-    lab: Lab, sites: int, tell: Progress = lambda _: None, *, new_region: bool = False
+    lab: Lab,
+    sites: int,
+    tell: Progress = lambda _: None,
+    *,
+    new_region: bool = False,
+    hub: Hub | None = None,
 ) -> None:
     """Add sites to the last region of a running lab, or as a new region."""
     lab.processes()
@@ -128,7 +133,7 @@ def grow(
         _require_room(len(plan.sites) + sites)
         ports = _reserve(lab, plan.block, [0] * sites * plan.settings.replicas).ports
         barred, old_count = _barred(lab.folder, plan), len(plan.processes)
-        extend(plan, {len(plan.regions) + new_region: sites}, ports)
+        extend(plan, {len(plan.regions) + new_region: sites}, ports, hub)
         added = Inventory(plan.sites[-sites:], plan.processes[old_count:])
         plan.settings = replace(
             plan.settings,

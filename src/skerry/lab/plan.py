@@ -1,12 +1,15 @@
 """A lab's shape: its sites and processes, their addresses, and the machine that each runs on."""
 
+import heapq
 import math
 import socket
 from collections import Counter
 from collections.abc import Iterator
+from typing import NamedTuple
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from skerry.compute.orders import HostSpec
 from skerry.lab import geography
@@ -21,8 +24,11 @@ from skerry.operator.install.inventory import Inventory, Machine, Site
 from skerry.runtime.errors import Invalid
 
 SMALLEST_FIVE_NODE_REGION = 7
-# Half of the small sites have one host, a quarter have two, and a quarter three to six.
-SMALL_SITES_HOSTS = tuple(hosts for most in (3, 4, 5, 6) for hosts in (1, 2, 1, most))
+MOST_NODES_A_HUB = 3
+# A hub takes the parent with the fewest hubs among so many of the nearest.
+NEAREST_PARENTS = 3
+# A large site that has so many nodes is given a further region's only for want of another.
+CROWDED_SITE = 10
 SITES_A_RELAY = 60
 # A link takes two descriptors, and a process may be limited to 20,000.
 LINKS_A_RELAY, LINKS_AND_NODES_A_RELAY = 7500, 9500
@@ -31,6 +37,12 @@ LINKS_A_SITE_IF_LARGE = 80
 OTHER_LINKS_A_SITE = 250
 # Over several machines. Firewalls between them need to pass only these.
 MACHINE_PORTS = range(7000, 16384)
+
+
+class Hub(NamedTuple):
+    servers: int
+    # By default, a near large site with few hubs.
+    parent: str | None = None
 
 
 class Plan(Struct):
@@ -78,8 +90,13 @@ class Plan(Struct):
         return [process for process in self.processes if self.machine_of[process.name] == machine]
 
     def is_beside_a_node(self, agent: Machine) -> bool:
-        """Of its own site. On a single machine, each process stands for a machine of its own."""
+        """Of its own site. On a single machine, each process stands for a machine of its own.
+
+        A hub's nodes run on its first hosts.
+        """
         nodes = (f"{agent.site}/node-{n}" for n in range(1, self.settings.replicas + 1))
+        if next(site.parent for site in self.sites if site.name == agent.site):
+            return int(agent.hosts[0].name.rpartition("-")[2]) <= MOST_NODES_A_HUB
         beside = (self.machine_of[node] == self.machine_of[agent.name] for node in nodes)
         return bool(self.settings.machines) and any(beside)
 
@@ -107,19 +124,48 @@ def region_sizes(settings: Settings) -> list[int]:
     return [size + (number < larger) for number in range(regions)]
 
 
-def extend(plan: Plan, sites_by_region: dict[int, int], api_ports: list[int]) -> None:
+def extend(
+    plan: Plan, sites_by_region: dict[int, int], api_ports: list[int], hub: Hub | None = None
+) -> None:
     """Add that many sites to each region, by number, founding the regions that are new."""
     seed, old_regions = plan.settings.seed, plan.regions
     centres = geography.region_centres(seed, max(sites_by_region))
     builder = _Builder(plan, iter(api_ports))
+    sites: dict[Site, int] = {}
     for number, count in sites_by_region.items():
         for _ in range(count):
-            name = f"site-{len(plan.sites) + 1:03}"
+            name = f"site-{(turn := len(plan.sites) + len(sites) + 1):03}"
             position = geography.site_position(seed, name, centres[number - 1])
-            builder.add_site(Site(name, _region_name(number), position))
+            servers = hub.servers if hub else _servers_at(plan.settings, turn)
+            sites[Site(name, _region_name(number), position)] = servers
+    large = [site for site in plan.sites if not site.parent]
+    large += [site for site, servers in sites.items() if not servers]
+    hubs_of = Counter(site.parent for site in plan.sites)
+    for site, servers in sites.items():
+        if servers:
+            parent = (hub and hub.parent) or _parent_for(site, large, hubs_of)
+            hubs_of[parent] += 1
+            builder.add_site(replace(site, parent=parent), servers, is_apart=hub is not None)
+        else:
+            builder.add_site(site, plan.settings.hosts, is_apart=False)
     for number in sites_by_region:
         if _region_name(number) not in old_regions:
             builder.add_region(_region_name(number), centres[number - 1])
+
+
+def _servers_at(settings: Settings, number: int) -> int:
+    """0 at a large site. Those are spread evenly, beginning with the first."""
+    large, sites = settings.large_sites, settings.sites
+    if large is None or number > sites or (number - 1) * large % sites < large:
+        return 0
+    hubs_before = number - 2 - (number - 1) * large // sites
+    return settings.hub_sizes[hubs_before % len(settings.hub_sizes)]
+
+
+def _parent_for(hub: Site, large: list[Site], hubs_of: Counter[str]) -> str:
+    near = [site for site in large if site.region == hub.region] or large
+    nearest = heapq.nsmallest(NEAREST_PARENTS, near, lambda s: math.dist(s.position, hub.position))
+    return min((site.name for site in nearest), key=hubs_of.__getitem__)
 
 
 def _region_name(number: int) -> str:
@@ -134,19 +180,21 @@ class _Builder:
         self._machine_ports = [iter(MACHINE_PORTS) for _ in plan.settings.machines]
         self._placed = 0
 
-    def add_site(self, site: Site) -> None:
+    def add_site(self, site: Site, servers: int, is_apart: bool) -> None:
+        """With `is_apart`, each host has an agent of its own."""
         self._plan.sites.append(site)
         self._numbers[site.name] = len(self._plan.sites)
         # Consecutive processes go to consecutive machines, which keeps a site's replicas apart.
-        for number in range(1, self._settings.replicas + 1):
+        nodes = min(servers, MOST_NODES_A_HUB) if site.parent else self._settings.replicas
+        for number in range(1, nodes + 1):
             self._add_node(f"{site.name}/node-{number}", site.name, is_region=False)
         hosts = tuple(
             HostSpec(f"{site.name}-host-{number:02}", *self._settings.host_size)
-            for number in range(1, self._hosts_at(len(self._plan.sites)) + 1)
+            for number in range(1, servers + 1)
         )
         # A real host has an agent, a cache and a daemon of its own.
         is_real = self._settings.driver == "libvirt"
-        shared = 1 if is_real else max(1, len(hosts) - self._settings.lone_hosts)
+        shared = 1 if is_real or is_apart else max(1, len(hosts) - self._settings.lone_hosts)
         shares = [hosts[:shared], *((host,) for host in hosts[shared:])]
         for number, share in enumerate(shares, 1):
             name = f"{site.name}/agent" + f"-{number}" * (number > 1)
@@ -154,24 +202,19 @@ class _Builder:
             self._plan.machine_of[name] = self._numbers[site.name] % self._machine_count
 
     def add_region(self, region: str, centre: geography.Position) -> None:
-        """Its nodes stand at its most central sites. A tiny region borrows its neighbours'."""
-        sites = sorted(
-            self._plan.sites, key=lambda s: (s.region != region, math.dist(s.position, centre))
-        )
-        own = sum(site.region == region for site in sites)
-        size = 5 if own >= SMALLEST_FIVE_NODE_REGION else 3
+        """Its nodes stand at its most central large sites. With too few, it borrows others'."""
+
+        def rank(site: Site) -> tuple[bool, bool, float]:
+            is_crowded = self._nodes_at[site.name] >= CROWDED_SITE
+            return is_crowded, site.region != region, math.dist(site.position, centre)
+
+        sites = sorted((site for site in self._plan.sites if not site.parent), key=rank)
+        own = sum(site.region == region for site in self._plan.sites)
+        size = 5 if own >= SMALLEST_FIVE_NODE_REGION and len(sites) >= 5 else 3
         chosen = sorted(sites[:size], key=lambda s: (s.region != region, self._numbers[s.name]))
         for index in range(size):
             site = chosen[index % len(chosen)].name
             self._add_node(f"{region}/node-{index + 1}", site, is_region=True)
-
-    def _hosts_at(self, number: int) -> int:
-        """The large sites are spread evenly, beginning with the first."""
-        large, sites = self._settings.large_sites, self._settings.sites
-        if large is None or (number - 1) * large % sites < large:
-            return self._settings.hosts
-        larger_before = (number - 1) * large // sites
-        return SMALL_SITES_HOSTS[(number - larger_before) % len(SMALL_SITES_HOSTS)]
 
     @property
     def _machine_count(self) -> int:

@@ -22,6 +22,7 @@ from skerry.monitoring.doctor import diagnose
 from skerry.monitoring.health import health_of
 from skerry.operator.connection import operate
 from skerry.runtime.errors import Refused, SkerryError, Unavailable
+from skerry.store.interface import Status
 
 T = TypeVar("T")
 
@@ -78,6 +79,9 @@ def wait_until_serving(
         tell("added the accounts, flavors and images")
     wait.until("hosts", lambda: _check_agents(lab, [p.name for p in here if p.role == "agent"]))
     tell("every host is attached")
+    hubs = {site.name for site in plan.sites if site.parent}
+    if of_hubs := [process.name for process in here if process.api and process.site in hubs]:
+        wait.until("hubs' parents", lambda: asyncio.run(_check_hubs(lab, of_hubs)))
 
     def log_in() -> tuple[Client, Client] | None:
         try:
@@ -143,6 +147,19 @@ async def _check_replicas(lab: Lab, waiting: list[str]) -> None:
     if waiting:
         first = healths[waiting[0]]
         raise Unavailable(f"{len(waiting)} to go; {waiting[0]}: {first.detail or first.health}")
+
+
+async def _check_hubs(lab: Lab, waiting: list[str]) -> None:
+    async with operate(lab.folder.fleet) as operator:
+        statuses = await operator.statuses(waiting)
+    faults = {
+        name: status.at_parent if isinstance(status, Status) else (status.message,)
+        for name, status in statuses.items()
+    }
+    # Files that a parent has set aside stay until somebody removes them.
+    waiting[:] = [name for name in waiting if any("set-aside" not in f for f in faults[name])]
+    if waiting:
+        raise Unavailable(f"{len(waiting)} to go; {waiting[0]}: {faults[waiting[0]][-1]}")
 
 
 async def _let_regions_recover(lab: Lab) -> None:

@@ -17,8 +17,9 @@ class Settings(Struct, frozen=True, kw_only=True):
     sites: int
     regions: int | None = None
     hosts: int = 40
-    # If given, only so many sites have `hosts`, and the others have one to six.
+    # If given, only so many sites have `hosts`. The others are hubs, of these sizes in turn.
     large_sites: int | None = None
+    hub_sizes: tuple[int, ...] = tuple(n for most in (3, 4, 5, 6) for n in (1, 2, 1, most))
     host_size: tuple[int, int, int] = (144, 589824, 4000)
     # At each site, the last hosts have an agent each, so that one of them can fail alone.
     lone_hosts: int = 0

@@ -108,6 +108,8 @@ def group_troubles(group: str, report: GroupReport) -> Iterator[Trouble]:
             yield Trouble("warning", "old_release", name, message)
         health = health_of(node.status)
         yield from _done_by_itself(report, node.status)
+        for message in node.status.at_parent:
+            yield Trouble("warning", "parent", group, message)
         if node.status.held_up:
             yield Trouble(
                 "critical", "held_up", name, f"It commits nothing: {node.status.held_up}."

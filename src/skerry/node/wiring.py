@@ -32,6 +32,7 @@ from skerry.directory import Directory, ticks
 from skerry.directory.moves.heir import serve_moves
 from skerry.directory.taking_back import serve_taking_back
 from skerry.directory.upgrade import keep_format
+from skerry.hubs import Hosting, replica_for
 from skerry.identity import Identities, Tokens
 from skerry.images.readers import serve_admissions
 from skerry.images.service import ImageData
@@ -77,6 +78,7 @@ class SiteNode(Node):
     compute: Compute
     api: Gateway
     shelf: Shelf
+    hosting: Hosting
 
 
 @dataclass(frozen=True)
@@ -111,7 +113,7 @@ async def start_node(
     if member is None:
         raise Invalid(f"{network.identity.name} is not a member in the fleet map.")
     rpc = Rpc(runtime, network, topology)
-    store = await open_store(runtime, rpc, disk, boot_memory, awaits_all)
+    store = await open_store(runtime, rpc, disk, boot_memory, awaits_all, replica_for(rpc))
     homes = Homes(rpc, store)
     if withdrawn:
         homes.replica.withdraw(withdrawn)
@@ -151,10 +153,11 @@ async def start_node(
         node = RegionNode(*shared, RegionQuota(homes, tokens, deposits), index)
     else:
         serve_as_trustee(homes)
+        hosting = Hosting(rpc, disk, boot_memory)
         shelf = shelf or Shelf(disk)
         site = _site_services(homes, tokens, directory, identity, monitoring, disk, shelf)
         api = _gateway(site)
-        node = SiteNode(*shared, site.quota, site.listing, site.compute, api, shelf)
+        node = SiteNode(*shared, site.quota, site.listing, site.compute, api, shelf, hosting)
     await rpc.listen(listen or member.lan)
     return node
 

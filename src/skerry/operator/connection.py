@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from skerry.directory.membership import Memberships
+from skerry.hubs.protocol import AnyReplica
 from skerry.identity.bootstrap import bootstrap
 from skerry.mapper import Homes
 from skerry.net.rpc import Rpc
@@ -129,7 +130,9 @@ class Operator:
         async def ask(member: str) -> tuple[str, Status | SkerryError]:
             async with self._turns:
                 try:
-                    return member, await self.rpc.call(member, STATUS, None, STATUS_TIMEOUT_S)
+                    return member, await AnyReplica(self.rpc).call(
+                        member, STATUS, None, STATUS_TIMEOUT_S
+                    )
                 except SkerryError as error:
                     return member, error
 

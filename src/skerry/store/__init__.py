@@ -24,13 +24,18 @@ __all__ = [
 
 
 async def open_store(
-    runtime: Runtime, rpc: Rpc, disk: Disk, boot_memory: BootMemory, awaits_all: bool = True
+    runtime: Runtime,
+    rpc: Rpc,
+    disk: Disk,
+    boot_memory: BootMemory,
+    awaits_all: bool = True,
+    kind: type[Replica] = Replica,
 ) -> Store:
     """Start this member's replica on whatever the disk holds, without waiting for the others."""
     files = ReplicaFiles(runtime, disk, boot_memory, rpc.group)
     pace = timing.REGION if rpc.identity.role == "region" else timing.SITE
     pace = pace._replace(awaits_all=awaits_all)
-    replica = Replica(runtime, rpc, pace, files, await files.load())
+    replica = kind(runtime, rpc, pace, files, await files.load())
     rpc.shuts_out.append(lambda peer: rpc.own_group(peer) and replica.format >= FORMAT)
     rpc.own_voters = lambda: replica.raft.log.config.voters
     Operations(rpc, replica)

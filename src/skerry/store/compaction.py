@@ -8,7 +8,7 @@ import asyncio
 import logging
 import math
 from collections import deque
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterator
 from typing import Any
 
 from msgspec.structs import replace
@@ -21,7 +21,7 @@ from skerry.store.machine import Machine, decode_effect
 from skerry.store.raft import Raft
 from skerry.store.snapshot import SnapshotHead, pieces_of
 from skerry.store.tables import Frozen
-from skerry.store.transfer import Exports, download
+from skerry.store.transfer import Caller, Exports, download
 
 # A log is compacted when it outgrows both this and its snapshot, which bounds the extra writing.
 MIN_LOG_FILE_BYTES = 8 << 20
@@ -58,7 +58,8 @@ class Compaction:
         self.is_installing = False
         # The index after which the log is still needed for the group's archives.
         self.archived: Callable[[], float] = lambda: math.inf
-        self._exports = Exports(runtime, rpc, self._capture)
+        self.exports = Exports(runtime, rpc, self._capture)
+        self.caller: Caller = rpc
         self._is_busy = False
         self._pinned: float = math.inf
         self._compacted_at = -math.inf
@@ -89,6 +90,10 @@ class Compaction:
         if now - self._compacted_at < FLOOD_INTERVAL_S:
             limit = max(limit, self._slack * FLOOD_GROWTH * MIN_LOG_FILE_BYTES)
         return self._files.log_bytes > limit
+
+    def whole_backup(self) -> Iterator[bytes]:
+        head, state = self._capture(whole_log=True)
+        return pieces_of(head, list(state.chunks()), self._files.new_salt())
 
     def _capture(self, whole_log: bool) -> tuple[SnapshotHead, Frozen]:
         """The commit index reaches the disk only with a later write, so a restart forgets some."""
@@ -147,7 +152,7 @@ class Compaction:
         await self._switch()
 
     async def _install(self, source: str) -> None:
-        snapshot, pieces = await download(self._runtime, self._rpc, source)
+        snapshot, pieces = await download(self._runtime, self.caller, source)
         await self._secure_receipts()
         await self._files.prepare(pieces)
         head, now = snapshot.head, self._runtime.clock.monotonic()
@@ -177,7 +182,7 @@ class Compaction:
         self._machine.feeds.trim(long_applied + self._machine.tables.revision_lead)
         kept = KEPT_BYTES * (log.last - log.base.index) // max(log.size_bytes, 1)
         needs = [applied, log.durable, self._pinned]
-        receivers = self._exports.indexes(now)
+        receivers = self.exports.indexes(now)
         if log.size_bytes < MAX_LOG_MEMORY_BYTES:
             needs += [log.last - min(kept, KEPT_ENTRIES), long_applied, self.archived()]
             leadership = self._raft.leadership

@@ -162,6 +162,8 @@ class Status(msgspec.Struct, frozen=True):
     # The latest format that its release knows, and the one that it knows its group to use.
     own_format: int = 0
     group_format: int = 0
+    # From the leader of a hub of one or two: what is amiss with its replica at its parent.
+    at_parent: tuple[str, ...] = ()
 
     @property
     def can_serve(self) -> bool:

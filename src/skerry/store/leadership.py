@@ -16,7 +16,17 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from skerry.store.messages import Ack, Append, Config, Entry, Probe, ReadIndex, RollCall, TakeOver
+from skerry.store.messages import (
+    Ack,
+    Append,
+    Config,
+    Entry,
+    Probe,
+    ReadIndex,
+    RollCall,
+    TakeOver,
+    node_of,
+)
 from skerry.store.roll_call import Roll
 from skerry.store.stable import Stable
 from skerry.store.timing import Timing
@@ -24,6 +34,7 @@ from skerry.store.witnesses.panel import in_force
 
 MAX_UNACKNOWLEDGED_BYTES = 8 << 20
 MAX_LAZY_ENTRIES = 256
+MAX_LAG_TO_REJOIN = 4 * MAX_LAZY_ENTRIES
 BEATS_BETWEEN_ACKS = 3
 # A follower has less work than its leader, so on cores that are as short it is often on time.
 PROMPT_FOR_S = 10.0
@@ -178,7 +189,7 @@ class Leadership:
     ) -> None:
         is_stuck = self._stable.stalled_s(now) > STUCK_DISK_S
         was_slow = last_sync_s > self._timing.slow_disk_s / 2
-        for follower in self.successors():
+        for follower in self.heirs():
             # When every disk is slow, as on one busy machine, moving would not help.
             is_as_slow = was_slow and now - follower.troubled_at < PROMPT_FOR_S
             # A starved process hears late of its syncs, and so would a starved successor.
@@ -194,6 +205,16 @@ class Leadership:
     def successors(self) -> list[Follower]:
         """The voters that could take over now, the most up to date first."""
         return sorted((f for f in self._voters if f.is_live), key=lambda f: -f.match)
+
+    def heirs(self) -> list[Follower]:
+        """Those of them that would serve, as one at a hub's parent does not."""
+        return [follower for follower in self.successors() if not node_of(follower.name)]
+
+    def is_level(self, name: str) -> bool:
+        """Whether a commit could wait for that follower from now on."""
+        follower = self.followers[name]
+        least = max(self.first_index, self._log.commit - MAX_LAG_TO_REJOIN)
+        return follower.is_live and not follower.is_catching_up and follower.match >= least
 
     def forget(self, name: str) -> None:
         """`name` is recovering, so it may no longer have what it acknowledged."""
@@ -353,7 +374,7 @@ class Leadership:
         }
         for follower in self.followers.values():
             follower.is_voter = follower.name in config.voters
-            follower.is_awaited = follower.name in awaited
+            follower.is_awaited = follower.name in awaited or follower.name == config.keeper
         self._awaited = [follower for follower in self.followers.values() if follower.is_awaited]
         self._awaits_itself = self._stable.name in awaited
         self._voters = [follower for follower in self.followers.values() if follower.is_voter]

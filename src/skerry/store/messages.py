@@ -23,6 +23,17 @@ FORMAT_IN_USE = "format"
 EVERYBODY = "every replica"
 # A fetch is repeated every heartbeat, so a thin or lossy link must carry this in less than one.
 SMALL_COPY_BYTES = 32 << 10
+_FAR = "/@"
+
+
+def far_name(hub: str, node: str) -> str:
+    """Of the replica that a node of its parent keeps for a hub. No member can have such a name."""
+    return hub + _FAR + node
+
+
+def node_of(name: str) -> str:
+    """The node that keeps a far replica. Empty for any other."""
+    return name.partition(_FAR)[2]
 
 
 class Stage(IntEnum):
@@ -79,6 +90,8 @@ class Config(msgspec.Struct, array_like=True, frozen=True):
     witnessing: Witnessing | None = None
     # The dead voter and the spare, if the latest change of members was the leader's own.
     replaced: tuple[str, str] | None = None
+    # In a hub of one: the learner that every commit waits for. See `lone.py`.
+    keeper: str = ""
 
     @property
     def quorum(self) -> int:
@@ -118,6 +131,8 @@ class HardState(msgspec.Struct, array_like=True):
     # Random, and in the boot mark from a clean stop to the next recovery's end. While they agree,
     # the machine has not rebooted and this disk has forgotten nothing. Otherwise it is 0.
     stop_note: int = 0
+    # Where a hub of one resumed without its parent's word, until the two have been compared.
+    unchecked: Position | None = None
 
 
 class Write(msgspec.Struct, array_like=True, frozen=True):

@@ -19,7 +19,7 @@ from skerry.store.leadership import Leadership
 from skerry.store.messages import Config, Count
 from skerry.store.raft import Raft
 from skerry.store.replica import Replica
-from skerry.store.transfer import download
+from skerry.store.transfer import Caller, download
 
 MAX_VOTERS = 7
 MAX_LEARNERS = 4
@@ -61,7 +61,7 @@ async def download_backup(runtime: Runtime, rpc: Rpc, group: str) -> bytes:
     return b"".join(pieces)
 
 
-async def salvage_backup(runtime: Runtime, rpc: Rpc, member: str) -> bytes:
+async def salvage_backup(runtime: Runtime, rpc: Caller, member: str) -> bytes:
     """All that one replica has, for a group that has lost its majority. It may have been behind."""
     snapshot, pieces = await download(runtime, rpc, member, whole_log=True)
     if not snapshot.head.base.index:

@@ -21,6 +21,7 @@ from skerry.store.election import Campaign, ElectionTimer
 from skerry.store.formats import adopt_if_due
 from skerry.store.leadership import Leadership
 from skerry.store.log import BrokenInvariant
+from skerry.store.lone import LoneLeadership
 from skerry.store.messages import (
     BLACKOUTS,
     LOSS_ACCEPTED,
@@ -49,6 +50,7 @@ from skerry.store.messages import (
     Vote,
     VoteRequest,
     Witnessing,
+    node_of,
 )
 from skerry.store.recovery import Phase, Recovery, answer_fetch, answer_survey
 from skerry.store.stable import Stable
@@ -81,7 +83,9 @@ class Raft:
         secret_bytes: Callable[[int], bytes],
         acquaintances: Callable[[], Iterable[str]],
         now: float,
+        leap: Callable[[int], int] = lambda term: term + 1,
     ) -> None:
+        self._leap = leap
         self.stable, self.state, self.log, self.name = stable, stable.state, stable.log, stable.name
         self.timing, self._random, self._acquaintances = timing, random, acquaintances
         self.leader: str | None = None
@@ -425,6 +429,7 @@ class Raft:
             self.panel,
             self._acquaintances,
             self._enter_term,
+            self._leap,
             now,
         )
 
@@ -555,7 +560,7 @@ class Raft:
             self.read_indexes.append((ticket, (self.state.term, index)))
 
     def _escape_starvation(self, leadership: Leadership, now: float) -> None:
-        prompt = [follower for follower in leadership.successors() if not follower.is_late]
+        prompt = [follower for follower in leadership.heirs() if not follower.is_late]
         if prompt and now >= self._starved_hand_over_at:
             self._starved_hand_over_at = now + STARVED_HAND_OVER_EVERY_S
             leadership.hand_over(prompt[0], "short_of_cpu", now)
@@ -571,7 +576,7 @@ class Raft:
         self, leadership: Leadership, voter: str, reached: list[str], now: float
     ) -> None:
         is_better = leadership.roll.is_better_placed(voter, reached)
-        fit = [f for f in leadership.successors() if f.name == voter and not f.is_late]
+        fit = [f for f in leadership.heirs() if f.name == voter and not f.is_late]
         if is_better and fit and not leadership.successor and now >= self._lost_link_hand_over_at:
             self._lost_link_hand_over_at = now + LOST_LINK_HAND_OVER_EVERY_S
             leadership.hand_over(fit[0], "lost_link", now)
@@ -591,10 +596,14 @@ class Raft:
                 self.stable.send(name, Probe(state.term, state.incarnations, 0))
 
     def _may_stand(self, is_pre_vote: bool) -> bool:
-        """A change of members that some hold and some lack can leave the best log with no voter."""
+        """A change of members that some hold and some lack can leave the best log with no voter.
+
+        Likewise, a voter at a hub's parent stands only when the hub's own cannot be elected.
+        """
         has_refused, self._has_refused_a_worse_log = self._has_refused_a_worse_log, False
         has_won_pre_vote = self.is_standing and not is_pre_vote
-        return self.name in self.log.config.voters or has_refused or has_won_pre_vote
+        is_near = self.name in self.log.config.voters and not node_of(self.name)
+        return is_near or has_refused or has_won_pre_vote
 
     def _campaign(self, now: float, is_pre_vote: bool) -> None:
         state = self.state
@@ -717,7 +726,8 @@ class Raft:
             self.panel.close()
             self.campaign, self.pre_votes, self._owes_ack = None, None, False
             self._note_leader(self.name)
-            self.leadership = Leadership(self.stable, self.timing, self._answer_reads, now)
+            kind = LoneLeadership if len(self.log.config.voters) == 1 else Leadership
+            self.leadership = kind(self.stable, self.timing, self._answer_reads, now)
             self.steward = Steward(self.stable, self.timing, self.leadership, self.panel, now)
             self.stable.sync_through, self.led_term = math.inf, self.state.term
             self._set_leader(self.name)

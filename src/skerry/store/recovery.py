@@ -17,6 +17,9 @@ On an operator's word any majority will do, though the others may then know of t
 not heard of. So the replica first leaps to a term past all of those, and never acts in one of them.
 The leap dismisses the witnesses, who must first store that. If they all missed it, and this disk
 later went back, they would show that the absent replica had missed nothing.
+
+A hub's only voter is a quorum by itself, but first hears its parent's nodes. If one stays silent,
+it leaps likewise, and stores where its log ended, so that the two can be compared later.
 """
 
 import math
@@ -35,6 +38,7 @@ from skerry.store.messages import (
     Stage,
     Survey,
     SurveyReply,
+    node_of,
 )
 from skerry.store.stable import Stable
 from skerry.store.timing import Timing
@@ -42,6 +46,7 @@ from skerry.store.witnesses.evidence import Proof, Survivor, proof_in
 from skerry.store.witnesses.panel import Panel, in_force
 
 WITHOUT_WITNESSES = "if that cannot be mended, see `skerry group vouch --without-witnesses`"
+PARENT_PATIENCE_S = 3.0
 
 
 class Phase(Enum):
@@ -60,11 +65,14 @@ class Recovery:
         panel: Panel,
         acquaintances: Callable[[], Iterable[str]],
         enter_term: Callable[[int, float], None],
+        leap: Callable[[int], int],
         now: float,
     ) -> None:
         self._stable, self._timing, self._random = stable, timing, random
         self._acquaintances, self._enter_term = acquaintances, enter_term
-        self._panel = panel
+        self._panel, self._term_past = panel, leap
+        # The replicas at its parent that it does without.
+        self._given_up: set[str] = set()
         self.phase = Phase.LEARN
         self.proof: Proof | None = None
         self._has_mark = False
@@ -152,6 +160,10 @@ class Recovery:
             stable.state.voted_for = stable.name
             stable.state.epoch = self._random.getrandbits(62) + 1
             stable.state.damaged, stable.state.stop_note = False, 0
+            if self.source != stable.name:
+                stable.state.unchecked = None
+            if self._given_up and not stable.state.unchecked:
+                stable.state.unchecked = stable.log.position
             stable.is_dirty = True
 
     def explain(self) -> str:
@@ -161,6 +173,12 @@ class Recovery:
         config = self._best()[2]
         if not (voters := config.voters):
             return "no replica that answers holds any data; only `init` or a restore makes a group"
+        if voters == (self._stable.name,):
+            if not self._stable.state.damaged:
+                return "it is comparing its disk with its parent's copy"
+            return (
+                "its disk is empty or went back in time; see `skerry group restore --from-parent`"
+            )
         silent = [v for v in voters if v != self._stable.name and v not in self._replies]
         cause = (
             f"it restarted after a reboot or lost data, and needs to hear from {', '.join(silent)}"
@@ -287,7 +305,21 @@ class Recovery:
         if self._word[VOUCHED] > self._stable.state.term:
             self._enter_term(self._word[VOUCHED], now)
 
+    def _awaits_parent(self, now: float) -> bool:
+        far = set(filter(node_of, self._acquaintances()))
+        if not (silent := far - self._replies.keys() - self._given_up):
+            return False
+        stable = self._stable
+        if stable.state.damaged or now - self._survey_began < PARENT_PATIENCE_S:
+            return True
+        self._given_up |= silent
+        stable.learn_incarnations({VOUCHED: (term := self._term_past(stable.state.term))})
+        self._enter_term(term, now)
+        return False
+
     def _conclude(self, now: float) -> None:
+        if not self._word and self._awaits_parent(now):
+            return
         position, holder, config = self._best()
         if not self._has_evidence(config, now):
             if not (self._has_vouched_quorum(config, now) and self._has_told_witnesses(config)):

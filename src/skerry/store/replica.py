@@ -76,8 +76,8 @@ class Replica:
         self._loop, self._now = asyncio.get_running_loop(), runtime.clock.monotonic
         now = self._now()
         stable = Stable(rpc.name, loaded.state, loaded.log)
-        acquaintances = partial(rpc.topology.names_in, rpc.group)
-        self.raft = Raft(stable, timing, runtime.random, runtime.secret_bytes, acquaintances, now)
+        chance = runtime.random, runtime.secret_bytes
+        self.raft = Raft(stable, timing, *chance, self._acquaintances, now, self._leap)
         self._reflexes = Reflexes(rpc, self.raft)
         self.machine = Machine(loaded.snapshot, now)
         self.deadlines = Deadlines(runtime.clock)
@@ -166,8 +166,7 @@ class Replica:
 
     def admit_loss(self, evidence: str, seen: int = 0) -> None:
         logger.error("the group has lost writes, and begins as after a restore: %s", evidence)
-        revision = leap(self._runtime.clock.wall(), max(self.view.revision, seen))
-        self.raft.admit_loss(revision, self._now())
+        self.raft.admit_loss(self._leap(max(self.view.revision, seen)), self._now())
         self._advance(self._now())
 
     @property
@@ -348,7 +347,7 @@ class Replica:
             if not leadership.successor:
                 if has_begun or self._now() > choose_by or len(self.raft.log.config.voters) == 1:
                     return False
-                if fit := [f for f in leadership.successors() if to in (None, f.name)]:
+                if fit := [f for f in leadership.heirs() if to in (None, f.name)]:
                     leadership.hand_over(fit[0], "asked", self._now())
                     self._log_hand_over()
                     has_begun = True
@@ -378,6 +377,12 @@ class Replica:
         if not self._is_woken:
             self._is_woken = True
             self._loop.call_soon(self._woken)
+
+    def _acquaintances(self) -> list[str]:
+        return self._rpc.topology.names_in(self._rpc.group)
+
+    def _leap(self, highest: int) -> int:
+        return leap(self._runtime.clock.wall(), highest)
 
     def _obstacle(self) -> str | None:
         recovery = self.raft.recovery
@@ -513,7 +518,7 @@ class Replica:
             return self.raft.announce_blackout()
         logger.warning("most replicas rebooted, so the group begins as after a restore")
         highest = max(self.raft.state.term, self.view.revision)
-        self.raft.admit_loss(leap(self._runtime.clock.wall(), highest), now)
+        self.raft.admit_loss(self._leap(highest), now)
 
     def _send(self, member: str, message: Message, now: float) -> None:
         kind, detours = type(message), self.raft.detours

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from skerry.net.rpc import Rpc
 from skerry.runtime.errors import SkerryError
 from skerry.store.leadership import Leadership
-from skerry.store.messages import Config
+from skerry.store.messages import Config, node_of
 from skerry.store.operations import STATUS, MemberChange, changed_members
 from skerry.store.replica import Replica
 
@@ -52,7 +52,8 @@ class Spares:
         config, followers = self._raft.log.config, leadership.followers
         if pair := self._half_replaced():
             return self._demote_one(leadership, config, *pair)
-        spare = next((name for name in config.learners if followers[name].is_live), None)
+        near = (name for name in config.learners if not node_of(name))
+        spare = next((name for name in near if followers[name].is_live), None)
         if removed := next(filter(self._was_removed, config.learners), None):
             return changed_members(self._rpc, self._raft, MemberChange("remove", removed))
         if spare and (dead := self._dead_voter()):
@@ -89,6 +90,7 @@ class Spares:
         for name, follower in raft.leadership.followers.items():
             if (
                 follower.is_voter
+                and not node_of(name)
                 and follower.silent_beats * raft.timing.heartbeat_s >= DEAD_AFTER_S
                 and not self._rpc.has_heard_within(name, DEAD_AFTER_S)
                 and not raft.detours.carrier_for(name, now)

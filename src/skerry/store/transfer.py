@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
+from typing import Protocol, TypeVar
 
 import msgspec
 
@@ -13,6 +14,9 @@ from skerry.runtime.errors import Overloaded, Unavailable
 from skerry.store.frames import SALT_BYTES
 from skerry.store.snapshot import Snapshot, SnapshotHead, SnapshotReader, pieces_of
 from skerry.store.tables import Frozen
+
+Request = TypeVar("Request")
+Reply = TypeVar("Reply")
 
 MAX_EXPORTS = 8
 PIECE_TIMEOUT_S = 10.0
@@ -34,6 +38,14 @@ PIECE: Method[PieceRequest, bytes] = Method(
 )
 
 
+class Caller(Protocol):
+    """An `Rpc`, or what also reaches a replica that a parent keeps for its hub."""
+
+    async def call(
+        self, member: str, method: Method[Request, Reply], request: Request, timeout_s: float
+    ) -> Reply: ...
+
+
 @dataclass
 class _Export:
     transfer: int
@@ -53,7 +65,7 @@ class Exports:
     ) -> None:
         self._runtime, self._capture = runtime, capture
         self._exports: dict[str, _Export] = {}
-        rpc.serve(PIECE, self._serve, lambda peer: rpc.own_group(peer) or operators(peer))
+        rpc.serve(PIECE, self.serve, lambda peer: rpc.own_group(peer) or operators(peer))
 
     def indexes(self, now: float) -> dict[str, int]:
         """Where each receiver will need the log from."""
@@ -64,7 +76,7 @@ class Exports:
         }
         return {name: export.index for name, export in self._exports.items()}
 
-    async def _serve(self, peer: Identity, request: PieceRequest) -> bytes:
+    async def serve(self, peer: Identity, request: PieceRequest) -> bytes:
         now = self._runtime.clock.monotonic()
         if request.number == 0:
             self._exports.pop(peer.name, None)
@@ -85,7 +97,7 @@ class Exports:
 
 
 async def download(
-    runtime: Runtime, rpc: Rpc, member: str, *, whole_log: bool = False
+    runtime: Runtime, rpc: Caller, member: str, *, whole_log: bool = False
 ) -> tuple[Snapshot, list[bytes]]:
     """A member's state, checked, and the bytes that it came as."""
     transfer = runtime.random.getrandbits(62)

@@ -14,6 +14,15 @@ RIGHTS = {
     "store.forward": PEER,
     "store.party": PEER,
     "store.witness": OWN_AGENT,
+    # A hub and its parent may make each of these but the status and the vouch, and no other site.
+    "hubs.to_parent": set(),
+    "hubs.to_hub": set(),
+    "hubs.compare": set(),
+    "hubs.snapshot_piece": set(),
+    "hubs.holding": OPERATOR,
+    "hubs.store.status": OPERATOR,
+    "hubs.store.vouch": OPERATOR,
+    "hubs.store.snapshot_piece": OPERATOR,
     # Carriers.
     "store.read": EVERYONE,
     "store.write": EVERYONE,

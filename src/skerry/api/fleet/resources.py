@@ -60,7 +60,8 @@ class FleetRoutes:
         report = await ask_group(self._homes, group.name, ask, GROUP_TIMEOUT_S)
         sites = {member.name: member.site for member in group.members}
         replicas = [_replica(name, sites.get(name), node) for name, node in report.members.items()]
-        body = {"name": group.name, "kind": group.kind, "region": group.region}
+        body: dict[str, Any] = {"name": group.name, "kind": group.kind, "region": group.region}
+        body["parent"] = group.parent or None
         troubles = [*group_troubles(group.name, report), *host_troubles(group.name, report.room)]
         if heard_only_at(group, report) == self._homes.site:
             troubles = [seen_only_here(group.name, self._homes.site)]

@@ -30,6 +30,7 @@ _ONLY_LOOK = (
     "store.status",
     "store.find_leader",
     "store.snapshot_piece",
+    *("hubs.holding", "hubs.store.status", "hubs.store.snapshot_piece"),
 )
 # Orders to a machine that change nothing by themselves, and come in great numbers.
 _ROUTINE_ORDERS = ("Inspect", "Upload")

@@ -12,7 +12,7 @@ from skerry.net.topology import group_of
 from skerry.node.config import check_api_url, parse_address
 
 GROUP_SIZES = (3, 5)
-HUB_SIZES = GROUP_SIZES
+HUB_SIZES = (1, 2, *GROUP_SIZES)
 # A certificate's common name holds 64 bytes, and a node's name is "GROUP/NODE".
 MAX_NAME_BYTES = 64
 _NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]*")

@@ -15,9 +15,10 @@ import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
+from skerry.hubs.protocol import first_voters
 from skerry.net.certificates import Authority, key_from_pem, key_to_pem
 from skerry.net.slots import Move
-from skerry.net.topology import Group, Identity
+from skerry.net.topology import Group, Identity, Topology
 from skerry.node.care import keyring
 from skerry.node.care.web_certificates import WebAuthority, new_web_key
 from skerry.node.config import Tls
@@ -212,7 +213,9 @@ class Register:
 
     def founders(self, name: str) -> list[str]:
         """The group's members before any change to it. Raft needs all to be told the same."""
-        members = msgspec.json.encode([member.name for member in self.group(name).members])
+        group = self.group(name)
+        parents = Topology(filter(None, [self._find(group.parent)]))
+        members = msgspec.json.encode(first_voters(parents, group))
         self.db.execute(_FOUNDERS)
         self.db.execute("INSERT OR IGNORE INTO founders VALUES (?, ?)", (name, members))
         row = self.db.execute("SELECT members FROM founders WHERE name = ?", (name,)).fetchone()

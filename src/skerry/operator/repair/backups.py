@@ -11,7 +11,7 @@ from skerry.net.topology import Group
 from skerry.node.care.orders import Abandon, CheckUpload, Hold, Order, Restore, Upload
 from skerry.node.care.restoring import WHY_HELD, check_backup
 from skerry.operator.install.inventory import Machine
-from skerry.operator.repair import going_back, logbook
+from skerry.operator.repair import going_back, hubs, logbook
 from skerry.operator.repair.archives import newest_backup
 from skerry.operator.repair.backup_files import decrypt
 from skerry.operator.repair.crew import Crew, first_unwell, listed
@@ -61,8 +61,13 @@ async def restore(
     return Restored(is_resumed, await _release(crew, group, attempt, word))
 
 
-async def restore_from_archives(crew: Crew, name: str, given_up: tuple[str, ...] = ()) -> Restored:
-    """The site begins again with all that its newest archive has. `given_up` names hosts."""
+async def restore_from_archives(
+    crew: Crew, name: str, given_up: tuple[str, ...] = (), *, from_parent: bool = False
+) -> Restored:
+    """The site begins again with all that its newest archive has, or a hub with its parent's copy.
+
+    `given_up` names hosts, or that parent's nodes.
+    """
     if (site := crew.group(name)).kind != "site":
         raise Invalid(f"{name} is a region, and only a site has archives. Name a backup's file.")
     statuses = await _statuses(crew, site)
@@ -79,7 +84,8 @@ async def restore_from_archives(crew: Crew, name: str, given_up: tuple[str, ...]
         silent = {member.name for member in site.members} - {status.name for status in statuses}
         going_back.require_all(dict.fromkeys(sorted(silent), "It does not answer."))
         await going_back.check_versions(crew, site, NO_WORD)
-        backup = await newest_backup(crew, site, statuses, given_up)
+        find = hubs.newest_at_parent if from_parent else newest_backup
+        backup = await find(crew, site, statuses, given_up)
         revision = await _hold(crew, site, backup, statuses, False, NO_WORD)
         attempt = Unfinished(revision, FROM_ARCHIVES, held=tuple(s.name for s in statuses))
         logbook.write(crew.register, name, attempt)
@@ -154,6 +160,8 @@ async def _hold(
         return report.now
 
     await going_back.check_versions(crew, group, word)
+    is_pair = len(crew.group(group.name).members) == 2 and group.parent
+    far = [await hubs.far_voter_for(crew, group)] if is_pair else []
     try:
         clocks, failures = await crew.each(nodes, stage)
         going_back.require_all(failures)
@@ -173,7 +181,7 @@ async def _hold(
         await crew.order_all(nodes, Abandon())
         raise
     logbook.write(crew.register, group.name, Unfinished(held=tuple(node.name for node in nodes)))
-    voters = _voters(crew.group(group.name), statuses, backup)
+    voters = _voters(crew.group(group.name), statuses, backup) + far
     await _order_all(crew, group, Hold(revision, voters, digest))
     if not even_if_serving and await _commit_of(crew, group) > committed:
         # One that an earlier attempt holds must not meet another that has restored since.

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from typing import TypeVar
 
-from skerry.monitoring.health import health_of
+from skerry.monitoring.health import health_of, voters_among
 from skerry.net.tls import TlsNetwork
 from skerry.net.topology import Group
 from skerry.node.care.agents import FOR_AGENT
@@ -14,6 +14,7 @@ from skerry.operator.connection import CALLS_AT_ONCE, Operator
 from skerry.operator.install.inventory import Machine
 from skerry.runtime.errors import Conflict, Invalid, OutcomeUnknown, SkerryError, Unavailable
 from skerry.store.interface import Status
+from skerry.store.messages import node_of
 
 T = TypeVar("T")
 Tell = Callable[[str], None]
@@ -126,7 +127,9 @@ class Crew:
             ) from None
 
     async def statuses(self, name: str) -> dict[str, Status | SkerryError]:
-        return await self.operator.statuses(m.name for m in self.register.group(name).members)
+        """Of its members, and of any voter at its parent."""
+        found = await self.operator.statuses(m.name for m in self.register.group(name).members)
+        return found | await self.operator.statuses(filter(node_of, voters_among(found.values())))
 
     async def until(self, goal: str, obstacle: Callable[[], Awaitable[str | None]]) -> None:
         """Wait until nothing is in the way, and now and then tell what is."""

@@ -5,6 +5,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from skerry.directory.taking_back import Word
+from skerry.hubs.protocol import AnyReplica
 from skerry.monitoring.health import of_voters, voters_among
 from skerry.net.topology import Group, Member, group_of
 from skerry.operator.install.inventory import Machine
@@ -25,6 +26,7 @@ from skerry.runtime.errors import (
 )
 from skerry.store.founding import leap
 from skerry.store.interface import Status
+from skerry.store.messages import node_of
 from skerry.store.operations import (
     CHANGE_MEMBERS,
     FIND_LEADER,
@@ -115,11 +117,13 @@ async def vouch_for(
     term = leap(crew.rpc.runtime.clock.wall(), highest)
     logbook.write(crew.register, group.name, Leap(term))
     if word is not None:
-        nodes = [crew.register.machine(status.name) for status in heard]
+        nodes = [crew.register.machine(status.name) for status in heard if not node_of(status.name)]
         await going_back.brief(crew, group, nodes, term, word)
     for status in heard:
         if status.recovering or status.held_up:
-            await crew.rpc.call(status.name, VOUCH, replace(given, term=term), CALL_TIMEOUT_S)
+            await AnyReplica(crew.rpc).call(
+                status.name, VOUCH, replace(given, term=term), CALL_TIMEOUT_S
+            )
 
 
 async def hand_over(crew: Crew, name: str, to: str | None) -> str:
@@ -141,6 +145,11 @@ async def add(crew: Crew, machine: Machine) -> None:
         if not is_repeat:
             if any(member.name == machine.name for member in group.members):
                 raise Conflict(f"{machine.name} exists. To move it, see `skerry group replace`.")
+            if len(group.members) == 1:
+                raise Conflict(
+                    f"{group.name} is a hub of one, which cannot grow. Nothing was changed. "
+                    "Import the larger hub as a new site, and retire this one."
+                )
             if len(group.members) >= MAX_VOTERS:
                 raise Conflict(f"A group has at most {MAX_VOTERS} replicas. Remove one first.")
             _place(crew, group, machine, machine.keeps_index, machine.role == "region")
@@ -209,7 +218,8 @@ async def _take_out(crew: Crew, name: str) -> None:
     group = crew.group(node_named(crew, name).group)
     removal = MemberChange("remove", name, MIN_VOTERS)
     # The leader checks this again as it commits.
-    refuse_too_few_voters((await _leader(crew, group.name)).voters, removal)
+    voters = (await _leader(crew, group.name)).voters
+    refuse_too_few_voters(tuple(voter for voter in voters if not node_of(voter)), removal)
     keepers = {member.name for member in group.members if member.keeps_index}
     if name in keepers and not any(m.name in keepers - {name} for m in crew.machines([group])):
         raise Conflict(

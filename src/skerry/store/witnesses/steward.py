@@ -13,8 +13,8 @@ import re
 
 from msgspec.structs import replace
 
-from skerry.store.leadership import MAX_LAZY_ENTRIES, Leadership
-from skerry.store.messages import EVERYBODY, Stage, Statement, Witnessing
+from skerry.store.leadership import MAX_LAG_TO_REJOIN, Leadership
+from skerry.store.messages import EVERYBODY, Stage, Statement, Witnessing, node_of
 from skerry.store.stable import Stable
 from skerry.store.timing import Timing
 from skerry.store.witnesses.panel import Panel, highest, host_of, in_force
@@ -28,7 +28,6 @@ NEXT_STEP_S = 0.02
 SETTLE_S = 1.0
 # By then a witness's poll of a node that lost power has timed out, and it has called again.
 FINDING_S = 10.0
-MAX_LAG_TO_REJOIN = 4 * MAX_LAZY_ENTRIES
 # A replica that is left out has delayed writes, so one that often does so waits longer.
 FIRST_REJOIN_S = 1.0
 LONGEST_REJOIN_S = 60.0
@@ -160,7 +159,8 @@ class Steward:
         return False
 
     def _choose_seats(self, witnessing: Witnessing, now: float) -> tuple[str, ...]:
-        if len(self._log.config.voters) < MIN_VOTERS:
+        voters = self._log.config.voters
+        if len(voters) < MIN_VOTERS or any(map(node_of, voters)):  # No witness can reach that one.
             return ()
         present, seats = self._panel.present(now), witnessing.seats
         if present != self._present:

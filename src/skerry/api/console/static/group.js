@@ -59,7 +59,7 @@ function draw(group, audit, forecast) {
   ];
 }
 
-function figures({ room, region }) {
+function figures({ room, region, parent }) {
   const share = (label, unit, scale, suffix) => {
     const [used, capacity] = [room.used[unit], room.capacity[unit]];
     const note = `${number(scale(used))} of ${number(scale(capacity))}${suffix}`;
@@ -80,6 +80,7 @@ function figures({ room, region }) {
     share("Memory claimed", "ram_mb", gib, " GiB"),
     share("Disk claimed", "disk_gb", Number, " GB"),
     figure("Region", link(region, "group", { name: region }), "its directory and listings"),
+    parent && figure("Parent", link(parent, "group", { name: parent }), "as this site is a hub"),
   );
 }
 

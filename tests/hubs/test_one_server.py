@@ -1,0 +1,119 @@
+"""A hub of one server: one voter, and a keeper at its parent."""
+
+import pytest
+
+from skerry.operator.repair.backups import restore_from_archives
+from skerry.operator.repair.hubs import set_parent
+from skerry.runtime.errors import Unavailable
+from skerry.store.snapshot import read_snapshot
+from tests.hubs.hub import HUB, PARENT
+
+
+@pytest.fixture
+def hub(make_hub):
+    return make_hub(1)
+
+
+def lose_the_disk(hub):
+    hub.reboot(*hub.nodes, disk=lambda drive: drive.wipe())
+
+
+def restore(hub, *given_up):
+    hub.office.run(lambda crew: crew.statuses(HUB))  # A real command begins with no stale link.
+    hub.office.run(restore_from_archives, HUB, given_up, from_parent=True)
+
+
+def test_a_write_survives_the_loss_of_its_disk_the_moment_after_its_answer(hub):
+    server_id = hub.launch()
+    assert hub.rename_s(server_id, "last") >= hub.round_trip_s
+    lose_the_disk(hub)
+    hub.world.run_for(20)
+    assert "--from-parent" in hub.nodes[0].program.store.replica.status().recovering
+    assert hub.tenant.show(server_id).status != 404
+    restore(hub)
+    assert hub.name_of(server_id) == "last"
+    hub.until_whole()
+    hub.launch()
+
+
+def test_it_serves_through_a_cut_and_a_power_cut_and_then_fills_its_parent_in(hub):
+    first = hub.launch()
+    hub.fleet.cut(HUB)
+    assert hub.rename_s(first, "cut") < 2.5
+    assert hub.rename_s(first, "still cut") < hub.round_trip_s
+    assert "on one disk" in hub.replica.status().at_parent[0]
+    hub.reboot(*hub.nodes, hub.agent)
+    assert hub.name_of(first) == "still cut"
+    second = hub.launch()
+    hub.fleet.heal()
+    hub.until_whole()
+    assert not hub.replica.view.restored_at
+    lose_the_disk(hub)
+    restore(hub)
+    assert (hub.name_of(first), hub.name_of(second)) == ("still cut", "vm")
+
+
+def test_an_old_disk_catches_up_from_the_parent_before_it_answers(hub):
+    server_id = hub.launch()
+    image = hub.nodes[0].drive.image()
+    hub.rename_s(server_id, "later")
+    hub.reboot(*hub.nodes, disk=lambda drive: drive.restore(image))
+    assert hub.name_of(server_id) == "later"
+    hub.until_whole()
+    assert not hub.replica.view.restored_at
+
+
+@pytest.mark.parametrize("reboots", [1, 2])
+def test_a_disk_that_went_back_in_a_cut_is_found_out_at_the_heal(hub, reboots):
+    server_id = hub.launch()
+    hub.tenant.wait_for(server_id, "ACTIVE")
+    hub.world.run_for(5)
+    images = {each: each.drive.image() for each in (*hub.nodes, hub.agent)}
+    hub.rename_s(server_id, "only-at-the-parent")
+    keeper = hub.far_node
+    hub.fleet.cut(HUB)
+    for process, image in images.items():
+        process.power_off()
+        process.drive.restore(image)
+    for _ in range(reboots):
+        hub.reboot(*images)
+        hub.launch()
+    hub.fleet.heal()
+    hub.world.run_until(lambda: hub.replica.view.restored_at, 30, "a recount")
+    hub.world.run_for(10)
+    (trouble,) = hub.replica.status().at_parent
+    file = trouble.rpartition(" ")[2].removesuffix(".")
+    kept = read_snapshot(bytes(keeper.drive.file(file))).values
+    assert keeper.name in trouble
+    assert any(b"only-at-the-parent" in value for value in kept.values())
+    keeper.drive.unlink(file)
+    hub.until_whole()
+
+
+def test_its_keeper_moves_off_a_dead_node_and_a_restore_hears_every_node(hub):
+    former = hub.far_node
+    former.power_off()
+    server_id = hub.launch()
+    hub.world.run_for(5)
+    hub.until_whole()
+    assert hub.far_node is not former
+    lose_the_disk(hub)
+    with pytest.raises(Unavailable, match=former.name):
+        restore(hub)
+    former.start()
+    hub.world.run_for(10)
+    restore(hub)
+    assert hub.name_of(server_id) == "vm"
+
+
+def test_a_dead_parent_is_replaced_with_one_command(hub):
+    for node in hub.fleet.nodes(PARENT):
+        node.power_off()
+    server_id = hub.launch()
+    parent = hub.office.run(set_parent, [HUB], None)[HUB]
+    hub.office.desk.share_map(HUB)
+    hub.until_whole()
+    assert hub.far_node.identity.site == parent != PARENT
+    lose_the_disk(hub)
+    restore(hub)
+    assert hub.name_of(server_id) == "vm"
