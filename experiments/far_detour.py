@@ -2,8 +2,8 @@
 
     python -m experiments.far_detour --sites 40 --regions 10 --seconds 40 --seed 1
 
-A small fleet is made to link as a large one does, with 1% loss. No pair gets a link for being busy,
-as few are among thousands of sites. Computing is free (journal/design/fewer-links.md).
+A small fleet is made to link as a large one does, with 1% loss. Computing is free
+(journal/design/fewer-links.md).
 """
 
 import argparse
@@ -14,7 +14,7 @@ from unittest.mock import patch
 from simulation.fleet import Fleet, Layout
 from simulation.world import World
 from simulation.world.network import End, Weather
-from skerry.net import mesh, routes
+from skerry.net import mesh
 
 # A site's most peers, and whether datagrams pass.
 VARIANTS = {"joined": (10**6, True), "doors": (0, True), "doors, no UDP": (0, False)}
@@ -95,7 +95,7 @@ def main() -> None:
     print("| Links | Launches | Count | Mean ms | p50 | p90 | p99 |")
     for variant in options.variants:
         peers, has_udp = VARIANTS[variant]
-        with patch.object(mesh, "MAX_PEERS", peers), patch.object(routes, "BUSY_CALLS", 0):
+        with patch.object(mesh, "MAX_PEERS", peers):
             for kind, times in sorted(measure(options, has_udp).items()):
                 ranked = sorted(times)
                 cells = (

@@ -1,6 +1,6 @@
 # Fewer links in a large fleet
 
-**Decision.** From about 385 sites, a site keeps links only inside its region and to the index. Every other call passes a door of each of the two regions. This replaces the tiers of near sites and near regions.
+**Decision.** From about 385 sites, a site keeps links only inside its region and to the index. Every other call passes a door of each of the two regions. This replaces the tiers of near sites and near regions. No amount of calls adds a link there.
 
 **Result.** At 1,000 sites, a site's node keeps 31 links in place of 171, and a region's other node 151 in place of 1,894. In the simulator, the p99 of a launch at its own site did not move. One through another site took 40 ms longer.
 
@@ -36,6 +36,46 @@ Such calls now dial. Their links are not in the counts above, which are of the l
 
 A 0.8.0 node refuses a call through the doors from a region that it takes for near. So until the whole fleet runs 0.9.0, a node uses no region's door, and dials the far region instead.
 
+## Links under load
+
+On [1,000 real sites](time-at-full-size.md), the map kept about 80,000 links. The empty fleet had 180,000, and the loaded one 610,000.
+We traced every dial to its caller in a simulated fleet of 36 sites in 12 regions, which linked as a large one does. The load was 590 launches and 400 lists in 10 s. It is one seed.
+
+| Dials | Before | After | Their cause before |
+|---|---|---|---|
+| In the first 25 s | 3,149 | 1,699 | About 1,200 were sites' first reads from far regions, and their twins. |
+| Under the load | 293 | 0 | Nine in ten were for a busy pair, and the rest for an urgent call's twin. Four in five carried quota posts. |
+
+Three changes made the difference. They were not run one by one, but each has its own rows in the trace.
+
+1. **No link is added for speed,** except a site's twin to the index. A burst's posts were counted twice, so four made a pair busy. They had gone ahead as datagrams anyway.
+2. **A new node uses the doors.** It had shunned them until its copy of the directory showed that no node runs 0.8.0. Now it shuns them only once the copy shows that one may.
+   In its first minute it also waits for a door's link that is not open yet. Later it does not, since a door that is cut off would then hold calls for 3 s in every 20.
+3. **A link that goes around a fault closes after 20 idle seconds,** in place of 300, and only the member is dialled, not a relay too. The links of the start had outlived the whole set-up.
+
+The doors were then measured on real processes: 15 sites in five regions that linked as a large fleet does, at half of the peak's rates with 1% loss, on three cores of a shared machine.
+The variants took turns on seeds 41 to 43, for 40 s each. No call failed. Each run has only about 1,650 launches at their own site and 300 through another.
+
+| | Busy pairs get links | None does |
+|---|---|---|
+| WAN links at the end | 888; 800; 909 | 324; 327; 330 |
+| A launch at its own site, p50 ms | 6.2; 6.5; 8.3 | 5.7; 5.8; 5.1 |
+| Its p99 | 74; 65; 113 | 97; 76; 86 |
+| A launch through another site, beyond its round trip: p50 | 38; 45; 41 | 55; 59; 43 |
+| Its p95 | 89; 97; 146 | 221; 94; 260 |
+| A status call through another site, beyond its round trip: p50 | 31; 40; 29 | 41; 45; 32 |
+| Cores: the doors; site nodes | 0.10, 0.10, 0.09; 1.31, 1.31, 1.36 | 0.13, 0.12, 0.12; 1.24, 1.25, 1.22 |
+
+So the doors gain less work than the sites lose, and the tail at a launch's own site shows no clear change. Far launches pay, and their p95 was much worse in two runs of three.
+One burst would explain that, but we did not trace it. A small fleet flatters the links, since its pairs recur.
+
+The first version also took away the links of the directory's beat, which had counted as busy. The scale check caught that: a region's node had 32 messages a second in place of 23.
+So a method may say that it is steady, and only the beat does.
+
+We did not build a few spare links for each node. The callers of a hot site would still give it thousands, unless both ends agreed first, and that is one more protocol.
+
+The links were not what the empty fleet's 23 cores paid for. Site nodes took 21 of them, which is 21 ms a second for each site, on machines that lost up to half of their CPU.
+
 ## The scale check
 
 It no longer caps a cost that misses its target, and holds links to the targets themselves. Generated peers could not show the directory's traffic, so it also runs whole fleets with one site in each region.
@@ -44,8 +84,13 @@ Before the directory's beat, a region's node had 38 WAN messages a second after 
 
 The check had also been failing unseen. Generated nodes did not take notices, and had passed for nodes of 0.6.0 until that code was deleted.
 
+It now also counts the links that bursts through far sites open, which must be none.
+
 ## What is left
 
+- None of this has run on 1,000 real sites since the three changes.
+- Faults still add links with no cap but the dial budget: one for each far member that was called in the last 20 s. A door that sheds calls counts as a fault. So does an upgrade from 0.8.0, for as long as it lasts.
+- One busy pair of far sites loads a single door of each region.
 - An index node still has a link from each site's node that reads from it, which misses the target.
 - A far call's round trip is not known to a node that has no link to that region. So it is hedged after a second, and not after a round trip and 0.25 s. The map's distance would serve.
 - As a fleet grows past the step, nodes disagree for the seconds in which the map spreads, and some far calls must take a second way.

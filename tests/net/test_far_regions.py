@@ -5,7 +5,8 @@ from msgspec import Raw
 
 from skerry.net import mesh
 from skerry.net.channel import IDLE_CLOSE_S, encode
-from skerry.net.routes import FROM_AFAR, SEND_FAR, Relayed
+from skerry.net.dialer import STRAY_IDLE_S
+from skerry.net.routes import BUSY_CALLS, FROM_AFAR, SEND_FAR, STARTING_S, Relayed
 from skerry.net.rpc import HEDGE_AFTER_S, Rpc, any_node
 from skerry.net.topology import Group, Identity, Member, Topology
 from skerry.runtime.errors import Forbidden, Unavailable
@@ -22,7 +23,7 @@ def every_region_is_far(monkeypatch):
 
 
 @pytest.fixture
-def nodes(world):
+def starting_nodes(world):
     groups = []
     for number, (site, region) in enumerate(PLACES.items(), start=1):
         for name, kind in ((site, "site"), (region, "region")):
@@ -39,7 +40,12 @@ def nodes(world):
         return rpc
 
     identities = [Identity(g.kind, m.site, m.name) for g in groups for m in g.members]
-    nodes = {identity.name: world.add(identity, main).start() for identity in identities}
+    return {identity.name: world.add(identity, main).start() for identity in identities}
+
+
+@pytest.fixture
+def nodes(world, starting_nodes):
+    nodes = starting_nodes
     world.run_for(10)
     for region in PLACES.values():
         ask(nodes, f"{region}/1", f"{region}/2")  # Replication keeps this link in a real region.
@@ -53,7 +59,8 @@ def ask(nodes, caller, target):
 
 def far_links(nodes):
     near, far = ([n for n in NAMES if n[0] in pair] for pair in PLACES.items())
-    return {(a, b) for a in near for b in far if nodes[a].program.is_connected(b)}
+    running = {a: rpc for a in near if (rpc := nodes[a].program)}
+    return {(a, b) for a, rpc in running.items() for b in far if rpc.is_connected(b)}
 
 
 @pytest.mark.parametrize("caller", ["a/1", "r/1", "r/2"])
@@ -61,6 +68,40 @@ def far_links(nodes):
 def test_the_target_sees_the_caller_and_only_the_doors_are_linked(nodes, caller, target):
     assert ask(nodes, caller, target) == caller
     assert far_links(nodes) == {("r/1", "s/1")}
+
+
+@pytest.mark.parametrize("caller", ["a/1", "r/2"])
+@pytest.mark.parametrize("target", ["b/1", "s/2"])
+def test_a_busy_pair_gets_no_link(world, nodes, caller, target):
+    for _ in range(4 * BUSY_CALLS):
+        ask(nodes, caller, target)
+    world.run_for(5)
+    assert far_links(nodes) == {("r/1", "s/1")}
+
+
+def test_a_steady_call_between_regions_gets_a_link(world, nodes, monkeypatch):
+    monkeypatch.setattr(WHO, "is_steady", True)
+    for caller in ("a/1", "r/2"):
+        ask(nodes, caller, "s/2")
+    world.run_for(1)
+    assert far_links(nodes) == {("r/1", "s/1"), ("r/2", "s/2")}
+
+
+def test_a_fleet_that_is_starting_waits_for_its_doors(world, starting_nodes):
+    world.run_for(0.1)
+    assert not far_links(starting_nodes)
+    assert ask(starting_nodes, "a/1", "b/1") == "a/1"
+    assert far_links(starting_nodes) == {("r/1", "s/1")}
+
+
+def test_a_link_around_a_lost_door_lasts_only_while_it_is_used(world, nodes):
+    nodes["r/1"].kill()
+    for _ in range(4):
+        ask(nodes, "a/1", "b/1")
+        world.run_for(STRAY_IDLE_S / 2)
+        assert far_links(nodes) == {("a/1", "b/1")}
+    world.run_for(STRAY_IDLE_S)
+    assert not far_links(nodes)
 
 
 def test_each_hop_to_a_far_site_keeps_two_links(world, nodes):
@@ -92,7 +133,9 @@ def test_a_call_that_has_only_one_attempt_does_not_depend_on_a_far_door(world, n
 @pytest.mark.parametrize("door", ["r/1", "s/1"])
 @pytest.mark.parametrize("fault", ["kill", "pause"])
 @pytest.mark.parametrize(("caller", "target"), [("a/1", "b/1"), ("a/1", "s/2"), ("r/2", "b/1")])
-def test_a_call_goes_around_a_lost_door(world, nodes, door, fault, caller, target):
+@pytest.mark.parametrize("age_s", [0, STARTING_S])
+def test_a_call_goes_around_a_lost_door(world, nodes, door, fault, caller, target, age_s):
+    world.run_for(age_s)
     getattr(nodes[door], fault)()
     for _ in range(3):
         began_at = world.now

@@ -10,7 +10,6 @@ from tests.quota.test_timing import timed_launch
 @pytest.fixture
 def fleet(make_fleet, monkeypatch):
     monkeypatch.setattr(mesh, "MAX_PEERS", 0)
-    monkeypatch.setattr("skerry.net.routes.BUSY_CALLS", 10**6)
     return make_fleet(sites=10, regions=2, index_nodes=1)
 
 

@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from simulation.world import World
 from verification.scale.trial import INDEX, RELAY, SITE, Costs, Trial
-from verification.scale.whole import directory_costs
+from verification.scale.whole import LINKS_ADDED, directory_costs
 
 Cost = tuple[str, str]
 
@@ -73,6 +73,7 @@ def is_met(cost: Cost, values: list[float]) -> bool:
     """By the sizes that were measured."""
     limits = [values[0] * size.allowed for size in SIZES[1:]]
     limits = MOST_LINKS[cost[0]] if cost[1] == "links" else limits
+    limits = [0, 0] if cost[1] == LINKS_ADDED else limits
     return all(value <= limit for value, limit in zip(values[1:], limits, strict=False))
 
 

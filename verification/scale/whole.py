@@ -1,4 +1,4 @@
-"""What the directory costs a node, in a fleet with all of its regions and one small site in each.
+"""What the directory and far calls cost, in a fleet with all its regions, each of one small site.
 
 Every node is real, so this sees what generated peers cannot: other regions' changes and questions,
 lists that must be dated, and all that nodes do when others fall silent.
@@ -16,12 +16,14 @@ from verification.scale.meter import metered
 from verification.scale.trial import REGION_NODES, RELAY, SITE, SITES_PER_REGION, Costs
 
 SETTLE_S, MEASURED_S, STALL_S = 10, 8, 4
+BURSTS, BURST_SIZE = 8, 12
+LINKS_ADDED = "links that bursts through far sites open, in all"
 
 
 def directory_costs(world: World, sites: int) -> Costs:
     regions = sites // SITES_PER_REGION
     full = Topology(Layout(sites, regions, region_replicas=REGION_NODES).groups())
-    is_large = mesh.Mesh(full.sites()[0].members[0].name, full)._is_large
+    is_large = mesh.Mesh(full.sites()[0].members[0].name, full).is_large
     with patch.object(mesh, "MAX_PEERS", 0 if is_large else mesh.MAX_PEERS):
         return _measure(Fleet(world, Layout(regions, regions, replicas=1, index_nodes=1)).start())
 
@@ -67,4 +69,20 @@ def _measure(fleet: Fleet) -> Costs:
             costs[kind, f"messages a second {when}"] = per_s
     for call in calls:
         call.result().expect(200, 201)
-    return costs
+    return costs | {(SITE, LINKS_ADDED): _links_added_by_bursts(fleet)}
+
+
+def _links_added_by_bursts(fleet: Fleet) -> int:
+    """Each enters at one site and lands at another, which must find rights and tell the index."""
+    world, sites = fleet.world, list(fleet.sites)
+    tenant = fleet.new_tenant("bursts", instances=BURSTS * BURST_SIZE, cores=BURSTS * BURST_SIZE)
+    nodes = [fleet[member.name] for group in fleet.groups.values() for member in group.members]
+    world.run_for(SETTLE_S)
+    before = sum(node.runtime.counts["connections_opened"] for node in nodes)
+    for number in range(BURSTS):
+        entry = tenant.at(sites[-1 - number])
+        for call in [entry.begin_launch(1, sites[number % 7]) for _ in range(BURST_SIZE)]:
+            call.result().expect(202)
+    world.run_for(MEASURED_S)
+    # Both ends count a link.
+    return (sum(node.runtime.counts["connections_opened"] for node in nodes) - before) // 2

@@ -73,7 +73,7 @@ class Answer(msgspec.Struct, frozen=True, array_like=True):
 
 # None if the base is not known.
 BEAT = Method[Question, Answer | None](
-    "directory.beat", Question, Answer | None, has_older_way=True
+    "directory.beat", Question, Answer | None, has_older_way=True, is_steady=True
 )
 
 Cursors = dict[int, Cursor]

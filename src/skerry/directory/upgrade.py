@@ -43,7 +43,10 @@ def keep_format(homes: Homes) -> None:
     homes.rpc.serve(_USES_FORMAT, answer, regions)
     # An older node that its own group shuts out would still serve its clients through others.
     homes.rpc.shuts_out.append(lambda peer: any_node(peer) and fleet_uses(homes.local, FORMAT))
-    homes.rpc.use_regions_doors_when(lambda: fleet_uses(homes.local, V0_9))
+    # Every site of a new fleet would otherwise dial the founding region before it has any copy.
+    homes.rpc.use_regions_doors_when(
+        lambda: fleet_uses(homes.local, V0_9) or not fleet_uses(homes.local, 0)
+    )
 
 
 def is_new_fleet(reader: Reader) -> bool:

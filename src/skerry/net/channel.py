@@ -66,7 +66,8 @@ class Method(Generic[Request, Reply]):
     One that `may_detour` goes to a member of the same group through a third, if the store says so.
     One that `is_page` only reads, and its answer may be held back or refused to spare a full link.
     A group call of one that `has_older_way` ends with OTHER_VERSION at the first member that lacks
-    it. Any other waits for a member that has it.
+    it. Any other waits for a member that has it. One that `is_steady` goes to a few members without
+    end, so a region's node dials those and spares their doors.
     """
 
     def __init__(
@@ -79,9 +80,11 @@ class Method(Generic[Request, Reply]):
         may_detour: bool = False,
         is_page: bool = False,
         has_older_way: bool = False,
+        is_steady: bool = False,
     ) -> None:
         self.name, self.may_shed, self.is_bulk = name, may_shed, is_bulk
         self.may_detour, self.is_page, self.has_older_way = may_detour, is_page, has_older_way
+        self.is_steady = is_steady
         self.decode_request: Callable[[Any], Request] = msgspec.msgpack.Decoder(request).decode
         self.decode_reply: Callable[[Any], Reply] = msgspec.msgpack.Decoder(reply).decode
 
@@ -218,6 +221,7 @@ class Channel:
         self.closed = self.is_set_aside = False
         # Whether this end dialled it, and whether it keeps it open even while it is idle.
         self.is_own = self.is_kept = False
+        self.idle_close_s = IDLE_CLOSE_S
         # `check` has nothing to do before then. Most of a node's links are idle most of the time.
         self.check_at = -math.inf
         self._clock = clock
@@ -287,7 +291,8 @@ class Channel:
         if excused_s and self.is_silent and not self.is_set_aside:
             self._dead_at = min(self._dead_at + excused_s, now + PROBE_TIMEOUT_S)
         quiet_s = now - self._quiet_since
-        if now >= self._dead_at + SET_ASIDE_FOR_S or quiet_s > IDLE_CLOSE_S:
+        idle_close_s = IDLE_CLOSE_S if self.is_kept else self.idle_close_s
+        if now >= self._dead_at + SET_ASIDE_FOR_S or quiet_s > idle_close_s:
             self.close()
         elif now >= self._dead_at:
             self.set_aside()
@@ -298,7 +303,7 @@ class Channel:
         ):
             self._probe(now)
         elif not self.calls and self._probe_at == self._dead_at == math.inf:
-            self.check_at = self._quiet_since + KEEP_ALIVE_S
+            self.check_at = self._quiet_since + min(KEEP_ALIVE_S, idle_close_s)
 
     def set_aside(self) -> None:
         if not self.is_set_aside:

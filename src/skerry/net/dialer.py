@@ -43,6 +43,8 @@ MIN_BACKOFF_S = 0.05
 REDIAL_FOR_S = 20.0
 # Handshakes that nobody waits for. They join 300 sites in a minute, for 3% of a core a site.
 BACKGROUND_DIALS_A_CHECK = 2
+# A large fleet's link that is not in the map closes once it has been idle for this long.
+STRAY_IDLE_S = 20.0
 MAX_WAITING_CALLS = 4096
 MAX_WAITING_MESSAGES = 8
 log = logging.getLogger(__name__)
@@ -83,6 +85,7 @@ class Dialer:
         # The newest link to a member is the likeliest to be alive, and comes first.
         self.open: dict[str, list[Channel]] = {}
         self.kept: Callable[[], list[str]] = list
+        self.may_add_link: Callable[[str], bool] = lambda _: True
         self.on_lost: list[Callable[[str], None]] = []
         self._runtime, self._network, self._topology = runtime, network, topology
         self._on_request = on_request
@@ -134,8 +137,9 @@ class Dialer:
         return target in self._dials
 
     def want(self, target: str) -> None:
-        """Dial it in the background, unless it has two links already."""
-        self._wanted[target] = None
+        """Dial it in the background, unless it has two links already or the fleet is too large."""
+        if self.may_add_link(target):
+            self._wanted[target] = None
 
     def widen(self, target: str, links: int) -> None:
         """Dial it now until it has that many links. Those that fall idle close in the end."""
@@ -160,10 +164,15 @@ class Dialer:
             return turn_away(link, self._topology)
         channel = Channel(link, self._runtime.clock, self._on_request, self._note_change)
         channel.is_own, self._channels[channel] = is_own, None
+        if is_own and self._is_stray(link.peer.name):
+            channel.idle_close_s = STRAY_IDLE_S
         self._runtime.counts["connections_opened"] += 1
         channel.start(self._is_far(link.peer))
         if link.peer.role in ("site", "region"):
             self._use(channel)
+
+    def _is_stray(self, name: str) -> bool:
+        return not self.may_add_link(name) and self._is_budgeted(name) and name not in self.kept()
 
     def _admits(self, peer: Identity) -> bool:
         """A member that joined this group in this node's absence may be all that can tell it so."""

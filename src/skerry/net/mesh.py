@@ -6,7 +6,7 @@ all members of its region, to the nearest index nodes, and to one member of each
 (journal/design/one-way-across.md).
 
 In a large fleet, other regions are far. A site keeps no link to them or to their sites, and regions
-are joined at a door of each (journal/design/fewer-links.md).
+are joined at a door of each. No amount of calls then adds a link (journal/design/fewer-links.md).
 """
 
 from functools import cached_property
@@ -41,6 +41,13 @@ class Mesh:
         if not (own and far and self._is_far(region_name)):
             return "", ""
         return _door(own, far), _door(far, own)
+
+    def may_add_link(self, name: str) -> bool:
+        """For speed alone. An index node of another region dials no twin of its own."""
+        if not self.is_large:
+            return True
+        is_elsewhere = self._home.kind == "site" and group_of(name) != self._home.region
+        return is_elsewhere and name in self._nearest_index
 
     def relays_in(self, region_name: str) -> list[str]:
         """That region's members, beginning with this node's own. Keepers of the index come last."""
@@ -94,10 +101,10 @@ class Mesh:
         return [name for keepers in by_part.values() for name in keepers]
 
     def _is_far(self, region_name: str) -> bool:
-        return self._is_large and region_name != self._home.region
+        return self.is_large and region_name != self._home.region
 
     @cached_property
-    def _is_large(self) -> bool:
+    def is_large(self) -> bool:
         sites, regions = self._topology.sites(), self._topology.regions()
         nodes_a_site = sum(len(site.members) for site in sites) / max(1, len(sites))
         return len(sites) + 2 * nodes_a_site * len(regions) > MAX_PEERS

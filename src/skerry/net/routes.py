@@ -21,9 +21,11 @@ from skerry.net.topology import Group, Identity, Topology, group_of
 from skerry.runtime import Runtime
 from skerry.runtime.budget import Budget
 
-# A member that is wanted this often gets a link of its own, which saves its carrier's work.
+# In a small fleet, a member that is wanted this often gets a link, which saves its carrier's work.
 BUSY_CALLS = 8
 BUSY_WITHIN_S = 5.0
+# A process has opened the links that it keeps within this long of its start.
+STARTING_S = 60.0
 # How much further than its region's relay a site may be.
 WITHIN_REGION_S = 0.04
 
@@ -73,7 +75,7 @@ class Routes:
         # A node of 0.8.0 takes most regions for near, and refuses what comes through their doors.
         self.may_use_doors: Callable[[], bool] = lambda: True
         self._recent_calls: Counter[str] = Counter()
-        self._counting_until = 0.0
+        self._counting_until, self._starting_until = 0.0, self._clock.monotonic() + STARTING_S
         if me.role in ("site", "region"):
             topology.watch(lambda _: self._redraw())
             self._redraw()
@@ -103,12 +105,7 @@ class Routes:
             return own_door
         # This node is itself the door, so the far region's carries it.
         door = self.region_doors_to(member)[1] if door == self._me.name else door
-        if (
-            door
-            and door not in shunned
-            and dialer.health(door) is Health.SOUND
-            and self.may_use_doors()
-        ):
+        if door and door not in shunned and self.is_passable(door) and self.may_use_doors():
             return door
         if site is None:
             return member
@@ -121,10 +118,17 @@ class Routes:
         # Everything looks slow to a node that is short of CPU, and handshakes would not help it.
         if self._strain.late_s and (linked := [name for name in relays if name in dialer.open]):
             return linked[0]
-        if relay not in dialer.open:
+        if relay not in dialer.open and not door:
             dialer.dial(relay)
         # With no link to a relay, this call is no quicker through one.
         return member if dialer.is_dialling(member) or self._retries.take() else relay
+
+    def is_passable(self, door: str) -> bool:
+        """A link that is yet to be opened is waited for, or a whole fleet would dial around it."""
+        health = self._dialer.health(door)
+        return health is Health.SOUND or (
+            health is Health.UNLINKED and self._clock.monotonic() < self._starting_until
+        )
 
     def round_trip_s(self, member: str) -> float:
         """As a link has measured it: the member's own, or one to its region. Else infinite."""
@@ -161,4 +165,4 @@ class Routes:
 
     def _redraw(self) -> None:
         self._mesh = mesh = Mesh(self._me.name, self._topology)
-        self._dialer.kept = lambda: mesh.peers
+        self._dialer.kept, self._dialer.may_add_link = lambda: mesh.peers, mesh.may_add_link

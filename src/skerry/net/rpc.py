@@ -369,6 +369,8 @@ class Rpc(Server):
             call.name, call.next_hop = carrier.name, hop
             call.request = Relayed(member, method.name, Raw(encode(request)), timeout_s, is_urgent)
             ours, theirs = self._routes.region_doors_to(member)
+            if method.is_steady and self.identity.role == "region":
+                self._dialer.dial(member)
             if hop == ours:
                 call.name = SEND_FAR.name
             elif (self.name, hop) == (ours, theirs):
@@ -414,7 +416,7 @@ class Rpc(Server):
         door = self._routes.region_doors_to(call.target)[1]
         if call.target in self.topology.names_in(group_of(door)) and self.is_connected(call.target):
             door = call.target
-        if not door or self._dialer.health(door) is not Health.SOUND:
+        if not (door and self._routes.is_passable(door)):
             raise Unavailable(f"{self.name} has no sound link to the region of {call.target}.")
         self.runtime.counts["calls_relayed"] += 1
         return await self._carry(replace(call, target=door), FROM_AFAR, (peer, call))
