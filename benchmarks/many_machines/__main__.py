@@ -7,6 +7,7 @@ from typing import Any
 import click
 
 from benchmarks.many_machines import bundle
+from benchmarks.many_machines.faults import FAULTS_S
 from benchmarks.many_machines.follow import Script
 from benchmarks.many_machines.records import try_cores
 from benchmarks.many_machines.report import merged
@@ -28,10 +29,13 @@ def commands() -> None:
 @click.argument("file", type=click.Path(dir_okay=False, path_type=Path))
 @shape_options
 @click.option("--machines", required=True, metavar="HOST,...", help="Those that hold the fleet.")
-@click.option("--whole-sites/--split-sites", default=True, help="Each site on one machine, or not.")
+@click.option("--whole-sites/--split-sites", default=True, help="Hot sites are split either way.")
 @click.option("--wan", type=click.Choice(["relay", "direct"]), default="relay")
 def make(file: Path, machines: str, **options: Any) -> None:
-    """Make a lab as one FILE, on any machine. One of its --sites will be cut, and get no load."""
+    """Make a lab as one FILE, on any machine. One of its --sites will be cut, and get no load.
+
+    Sites are placed on machines for the load that has the same --seed.
+    """
     if options["sites"] is None:
         raise click.UsageError("Missing option '--sites'.")
     given = {name: value for name, value in options.items() if value is not None}
@@ -56,10 +60,11 @@ def check() -> None:
 @click.option("--of", "machines", type=int, required=True, help="The fleet's and the load's.")
 @click.option("--dir", "directory", type=Path, required=True, help="A new folder for the lab.")
 @click.option("--out", type=Path, required=True, help="A folder for the results.")
-@click.option("--seed", type=int, required=True, help="The load's.")
+@click.option("--seed", type=int, help="The load's.  [default: the lab's]")
 @click.option("--seconds", type=click.FloatRange(1), default=600, help="Length of the timing.")
 @click.option("--warmup", "warmup_s", type=click.FloatRange(0), default=20, help="Untimed, first.")
-@click.option("--settle", "settle_s", type=click.FloatRange(0), default=0, help="Empty, at first.")
+@click.option("--lists", "lists_s", type=click.FloatRange(0), default=0, help="Read while empty.")
+@click.option("--faults", "has_faults", is_flag=True, help=f"{FAULTS_S} s, after the timing.")
 @click.option("--port", type=click.IntRange(1, 65535), default=MACHINE_PORTS.start - 1)
 @click.argument("bench_options", nargs=-1)
 def run(**options: Any) -> None:

@@ -9,6 +9,7 @@ from typing import Any
 import msgspec
 import zstandard
 
+from benchmarks.many_machines.placement import place_by_load
 from skerry.lab import launch
 from skerry.lab.folder import Folder
 from skerry.lab.plan import Plan
@@ -22,7 +23,7 @@ MEMORY = Path("/dev/shm")
 def make(bundle: Path, tell: Callable[[str], None], **options: Any) -> Plan:
     with tempfile.TemporaryDirectory(dir=MEMORY) as scratch:
         folder = Folder(Path(scratch))
-        plan = launch.create(folder.path, tell, **options)
+        plan = launch.create(folder.path, tell, place_by_load, **options)
         write_private(bundle, b"")
         with zstandard.open(bundle, "wb") as stream, tarfile.open(fileobj=stream, mode="w|") as tar:
             # The plan comes first, as it says who needs the rest.

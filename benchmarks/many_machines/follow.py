@@ -1,5 +1,6 @@
 """The script that one machine follows. The first machines hold the fleet, and the rest load it."""
 
+import math
 import time
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
@@ -7,15 +8,19 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import psutil
+import uvloop
+import zstandard
 
-from benchmarks.many_machines import bundle
+from benchmarks.many_machines import bundle, faults
+from benchmarks.many_machines.lists import read_lists
 from benchmarks.many_machines.meeting import Meeting, host_meeting
-from benchmarks.many_machines.records import Record, recording
+from benchmarks.many_machines.placement import spare_site
+from benchmarks.many_machines.records import ProfileDue, Record, keep_errors, recording
 from skerry.cli.bench import bench
 from skerry.lab import launch
 from skerry.lab.absence import UNBUILT, import_unbuilt_site
+from skerry.lab.bench.calls import PERIOD_S
 from skerry.lab.control import Lab
-from skerry.lab.plan import Plan
 from skerry.runtime.errors import Invalid, Unavailable
 
 # A fleet of 1,000 sites kept up with this (journal/design/many-machines.md).
@@ -23,6 +28,10 @@ PROJECTS_PER_S = 48
 # From the last machine's fill to the load's start, so that all have heard the time.
 NOTICE_S = 2.0
 MOST_NAMED = 8
+# The first machines have the hottest sites.
+PROFILED_MACHINES = 6
+# From the start of the set-up, so that the load has been drawn and is under way.
+PROFILE_SET_UP_AFTER_S = 75.0
 
 
 @dataclass
@@ -33,10 +42,11 @@ class Script:
     machine: int
     machines: int
     port: int
-    seed: int
+    seed: int | None
     seconds: float
     warmup_s: float
-    settle_s: float
+    lists_s: float
+    has_faults: bool
     bench_options: tuple[str, ...]
     tell: Callable[[str], None]
 
@@ -52,9 +62,16 @@ class Script:
                 f"The fleet takes {self._holders} machines and the load at least one more. "
                 "--of counts them all, and --machine is below it."
             )
+        if self.has_faults and self.seconds % PERIOD_S:
+            raise Invalid(f"With --faults, --seconds is a multiple of {PERIOD_S}.")
+        self._seed = plan.settings.seed if self.seed is None else self.seed
+        if self._seed != plan.settings.seed:
+            self.tell(f"The sites were placed for seed {plan.settings.seed}, so hot ones may meet.")
+        self._spare = spare_site(plan)
         address = plan.settings.machines[0], self.port
         with ExitStack() as stack:
             if self.machine < self._holders:
+                stack.callback(keep_errors, self._lab, self.out)
                 stack.callback(self._lab.down)
             if self.machine == 0:
                 stack.callback(host_meeting(address, self.machines).join)
@@ -66,7 +83,14 @@ class Script:
             return self._hold_fleet() if self.machine < self._holders else self._send_load()
 
     def _hold_fleet(self) -> int:
-        with recording(self._lab, self._record, self.out):
+        with recording(self._lab, self._record, self.out) as profiles_due:
+
+            def profile(phase: str, at: float, most_s: float) -> None:
+                """Any that is not yet due is of a phase that has ended."""
+                profiles_due.clear()
+                if self.machine < PROFILED_MACHINES and most_s >= 1:
+                    profiles_due.append(ProfileDue(phase, at, most_s))
+
             launch.up(self.directory, self.tell, machine=self.machine)
             self._reach("started")
             self._meeting.hear_all()
@@ -75,33 +99,48 @@ class Script:
                 import_unbuilt_site(self._lab)
                 self.tell(f"added and published {UNBUILT}")
             self._meeting.hear_all()
-            if spare := _spare_site(self._plan):
-                self._lab.cut(spare)
-                self.tell(f"cut {spare}")
+            if self._spare:
+                self._lab.cut(self._spare)
+                self.tell(f"cut {self._spare}")
             self._meeting.hear_all()
+            self._reach("serving")
+            profile("while empty", time.time() + self.lists_s / 2, self.lists_s / 2)
+            self._meeting.hear_all()
+            self._reach("lists read")
+            profile("in the set-up", time.time() + PROFILE_SET_UP_AFTER_S, math.inf)
             psutil.cpu_times_percent()
-            self._agree_on_the_start()
+            timed_from = self._agree_on_the_start() + self.warmup_s
+            profile("at the peak", timed_from + self.seconds / 2, self.seconds / 2)
+            if self.has_faults:
+                drawn = faults.draw(self._lab, self._plan, self._seed, self._spare, self.seconds)
+                self._record.faults = drawn if self.machine == 0 else []
+                faults.inflict(self._lab, drawn, timed_from, self.tell)
             self._await_the_end()
         return 0
 
     def _send_load(self) -> int:
         self._record.part = part = self.machine - self._holders
+        parts, results = self.machines - self._holders, self.directory / f"part-{part}.json"
         for _ in range(3):
             self._meeting.hear_all()
         self.tell("the fleet serves")
-        time.sleep(self.settle_s)
+        if self.lists_s:
+            self._lab.folder.spare_site.write_text(self._spare)
+            self._record.lists = uvloop.run(read_lists(self.directory, part, parts, self.lists_s))
+        self._meeting.hear_all()
         psutil.cpu_times_percent()
         options = {
             "dir": self.directory,
-            "seed": self.seed,
+            "seed": self._seed,
             "seconds": self.seconds,
             "warmup": self.warmup_s,
-            "parts": self.machines - self._holders,
+            "aftermath": faults.FAULTS_S * self.has_faults,
+            "parts": parts,
             "part": part,
             "start-at": 0,  # The meeting decides that.
             "projects-per-s": PROJECTS_PER_S,
-            "json": self.out / f"part-{part}.json",
-        } | ({"cut": spare} if (spare := _spare_site(self._plan)) else {})
+            "json": results,
+        } | ({"cut": self._spare} if self._spare else {})
         given = ["--keep", *(f"--{name}={value}" for name, value in options.items())]
 
         def when_filled() -> float:
@@ -113,6 +152,7 @@ class Script:
             bench.main([*given, *self.bench_options], "skerry bench", obj=when_filled)
         except SystemExit as ended:
             status = ended.code
+        (self.out / f"{results.name}.zst").write_bytes(zstandard.compress(results.read_bytes(), 12))
         if self._record.timed:
             self._reach("checked")
             self._await_the_end()
@@ -140,10 +180,3 @@ class Script:
     def _reach(self, stage: str) -> None:
         self._record.reached[stage] = time.time()
         self.tell(stage)
-
-
-def _spare_site(plan: Plan) -> str:
-    """The one to cut, which holds no region's node. Only relays can cut a site."""
-    keepers = {process.site for process in plan.processes if process.role == "region"}
-    free = [site.name for site in plan.sites if site.name not in keepers]
-    return free[-1] if free and plan.relays else ""

@@ -1,11 +1,12 @@
 """What one machine did in a run, small enough to collect from hundreds."""
 
 import os
+import re
 import threading
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 from typing import NamedTuple
@@ -14,14 +15,19 @@ import msgspec
 import psutil
 from msgspec import Struct
 
+from benchmarks.many_machines.faults import Fault
+from benchmarks.many_machines.profiles import PROFILE_S, Profile, profile_busiest
 from skerry.lab.bench import machines, usage
 from skerry.lab.bench.machines import MachineUse, Reading
 from skerry.lab.control import Lab
+from skerry.lab.plan import Plan
 from skerry.lab.wan.routes import RelayReport, combine, percentile_ms
 from skerry.node.private_files import write_private
 
 EVERY_S = 10.0
 SPIN_S = 3.0
+MOST_ERROR_BYTES = 50_000
+_ERROR = re.compile(rb"(ERROR|Traceback|Error:|Out of descriptors).{,3000}", re.DOTALL)
 
 
 class Span(Struct, array_like=True):
@@ -50,9 +56,21 @@ class Record(Struct):
     # While the load was timed, and at the end of that.
     use: MachineUse | None = None
     memory_mb: dict[str, float] = {}
+    links: dict[str, list[int]] = {}
+    profiles: list[Profile] = []
+    # Only the first machine keeps these.
+    faults: list[Fault] = []
+    # How many lists of the empty fleet had each status.
+    lists: dict[int, int] = {}
 
     def save(self, out: Path) -> None:
         write_private(out / f"machine-{self.machine}.json", msgspec.json.encode(self), sync=False)
+
+
+class ProfileDue(NamedTuple):
+    phase: str
+    at: float
+    most_s: float
 
 
 class _Look(NamedTuple):
@@ -61,9 +79,14 @@ class _Look(NamedTuple):
 
 
 @contextmanager
-def recording(lab: Lab, record: Record, out: Path) -> Iterator[None]:
-    """It saves as it goes, since a machine may be lost."""
-    ended = threading.Event()
+def recording(lab: Lab, record: Record, out: Path) -> Iterator[list[ProfileDue]]:
+    """It saves as it goes, since a machine may be lost. It takes the profiles put in the list."""
+    ended, profiles_due, profiler = threading.Event(), list[ProfileDue](), ThreadPoolExecutor(1)
+
+    def profile(due: ProfileDue, before: Reading) -> None:
+        time.sleep(1)
+        seconds = int(min(PROFILE_S, due.most_s))
+        record.profiles += profile_busiest(due.phase, before, look().reading, seconds)
 
     def look() -> _Look:
         return _Look(machines.read(lab.folder.path), usage.relayed_here(lab.folder.path))
@@ -71,6 +94,9 @@ def recording(lab: Lab, record: Record, out: Path) -> Iterator[None]:
     def keep_looking() -> None:
         last, first_timed = look(), None
         while True:
+            for due in [due for due in profiles_due if due.at <= time.time()]:
+                profiles_due.clear()
+                profiler.submit(profile, due, last.reading)
             # It wakes each second, as the timing may be announced at any moment.
             edges = [edge for edge in record.timed or () if edge > last.reading.at]
             if (wait_s := min([last.reading.at + EVERY_S, *edges]) - time.time()) > 0:
@@ -83,15 +109,40 @@ def recording(lab: Lab, record: Record, out: Path) -> Iterator[None]:
             elif first_timed and last.reading.at >= record.timed[1] and not record.use:
                 record.use = machines.between(first_timed, last.reading)
                 record.memory_mb = usage.mean_memory_mb(usage.pids_by_role(lab.cluster))
+                here = Plan.load(lab.folder).on_machine(record.machine)
+                api_ports = {int(p.api.rpartition(":")[2]) for p in here if p.api}
+                record.links = _links(last.reading, api_ports)
             record.save(out)
 
     thread = threading.Thread(target=keep_looking)
     thread.start()
     try:
-        yield
+        yield profiles_due
     finally:
         ended.set()
         thread.join()
+        profiler.shutdown()
+
+
+def keep_errors(lab: Lab, out: Path) -> None:
+    """The start of the first error in each process's log."""
+    logs = ((path, path.read_bytes()) for path in sorted(lab.folder.logs.glob("*.log")))
+    found = (path.name.encode() + b": " + at[0] for path, log in logs if (at := _ERROR.search(log)))
+    (out / "errors.txt").write_bytes(b"\n\n".join(found)[:MOST_ERROR_BYTES])
+
+
+def _links(reading: Reading, api_ports: set[int]) -> dict[str, list[int]]:
+    """Each node's connections, by its role. Those of its API are left out."""
+    counts = Counter(
+        connection.pid
+        for connection in psutil.net_connections("tcp4")
+        if connection.status == psutil.CONN_ESTABLISHED and connection.laddr[1] not in api_ports
+    )
+    links = defaultdict[str, list[int]](list)
+    for pid, process in reading.processes.items():
+        if process.role.endswith("nodes"):
+            links[process.role].append(counts[pid])
+    return dict(links)
 
 
 def _span(before: _Look, after: _Look) -> Span:

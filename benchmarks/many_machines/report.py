@@ -6,14 +6,20 @@ from pathlib import Path
 from statistics import fmean
 
 import msgspec
+import zstandard
 
+from benchmarks.many_machines import profiles
+from benchmarks.many_machines.faults import Fault
 from benchmarks.many_machines.records import Record, Span, cores_by_role
+from skerry.lab.bench.calls import PERIOD_S
+from skerry.lab.bench.figures import Figures
 from skerry.lab.bench.headlines import columns
 from skerry.lab.bench.machines import INDEX_NODES, MachineUse, spread
 from skerry.lab.bench.report import Result
 from skerry.runtime.errors import Invalid
 
-STEP_S = 30
+STEP_S = 15
+FAULT_STEP_S = 10
 MOST_NAMED = 5
 
 
@@ -26,20 +32,69 @@ def merged(folder: Path) -> tuple[list[str], bool]:
         raise Invalid(f"{folder} must hold the results of one run, in any folders below it.")
     began = min(record.reached["began"] for record in records)
     lines = [*_stages(records, began), "", *_timeline(records, began), ""]
-    parts = {path.name: part for path in folder.rglob("part-*.json") if (part := path.read_bytes())}
+    lines += _while_empty(records)
+    packed = {path.stem: path.read_bytes() for path in folder.rglob("part-*.json.zst")}
+    parts = {name: part for name, each in packed.items() if (part := zstandard.decompress(each))}
+    records.sort(key=lambda record: record.machine)
+    profiled = profiles.tables(profile for record in records for profile in record.profiles)
     lacking = {*range(records[0].machines)} - numbers
     lacking |= {r.machine for r in records if not (r.use or f"part-{r.part}.json" in parts)}
     if lacking:
         lines.append(f"INCOMPLETE: machines {sorted(lacking)} have no result.")
     if not parts:
-        return lines, False
+        return [*lines, *profiled], False
     result = Result.combined([parts[name] for name in sorted(parts)])
     fleet = [record for record in records if record.use]
     lines += _worst({record.machine: record.use for record in fleet})
     lines.append(
         f"the load's machines: busy % {spread(100 - 100 * m.idle for m in result.machines)}"
     )
-    return [*lines, *_with_the_fleet(result, fleet).lines()], not (result.wrong or lacking)
+    for role in sorted({role for record in fleet for role in record.links}):
+        counts = [count for record in fleet for count in record.links.get(role, ())]
+        lines.append(f"links of {role} at the end of the timing: {spread(counts)}")
+    for fault in records[0].faults:
+        lines += ["", *_under(fault, result.figures)]
+    lines += [*profiled, *_with_the_fleet(result, fleet).lines()]
+    return lines, not (result.wrong or lacking)
+
+
+def _while_empty(records: list[Record]) -> list[str]:
+    statuses = sum((Counter(record.lists) for record in records), Counter[int]())
+    cores = Counter[str]()
+    for record in records:
+        if ended := record.reached.get("lists read"):
+            began = record.reached["serving"]
+            spans = [span for span in record.spans if began <= span.began <= ended - span.seconds]
+            means = _means(spans)
+            cores.update({role: means[role] for span in spans for role in span.cores})
+    used = ", ".join(f"{role} {count:.1f}" for role, count in sorted(cores.items()))
+    line = f"lists of the empty fleet, by status: {dict(statuses)}; cores: {used}"
+    return [line] if statuses else []
+
+
+def _under(fault: Fault, figures: Figures) -> list[str]:
+    """Launches at their own site, and every call that failed, while it lasts and as long after."""
+    first, struck, joined = int(fault.at_s), set(fault.sites), Figures()
+    places = "at the sites that it struck", "elsewhere"
+    whens = {f"period {first // PERIOD_S + n}": when for n, when in enumerate(("during", "after"))}
+    for series, buckets in figures.durations.items():
+        period, _, site = series.partition(" at ")
+        if period in whens:
+            joined.durations[f"{whens[period]}, {places[site not in struck]}"].update(buckets)
+    rows = [[f"{fault.name}, from second {first} of the timing", "launches", "p50", "p99", "max"]]
+    for name in sorted(joined.durations, reverse=True):
+        times = (f"{joined.percentile_ms(name, percent):.0f}" for percent in (50, 99, 100))
+        rows.append([name, str(joined.size(name)), *times])
+    failures = defaultdict[int, Counter[str]](Counter)
+    for name, count in figures.counts.items():
+        if name.startswith("second "):
+            second, _, kind = name.removeprefix("second ").partition(": ")
+            failures[(int(second) - first) // FAULT_STEP_S][kind] += count
+    return columns(rows) + [
+        f"  from {step * FAULT_STEP_S:+} s: "
+        + (", ".join(f"{kind} {n:,}" for kind, n in failures[step].most_common(MOST_NAMED)) or "-")
+        for step in range(-1, 2 * PERIOD_S // FAULT_STEP_S)
+    ]
 
 
 def _with_the_fleet(result: Result, fleet: list[Record]) -> Result:

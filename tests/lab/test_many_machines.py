@@ -2,14 +2,17 @@
 
 import json
 import random
+import re
 import subprocess
 import sys
-from collections import Counter
+from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+import zstandard
 
 from benchmarks.many_machines.meeting import Meeting, host_meeting
+from benchmarks.many_machines.placement import REGION_NODE_CORES, expected_cores, place_by_load
 from skerry.lab.plan import Plan, extend, region_sizes
 from skerry.lab.reservations import AddressBlock, held_port
 from skerry.lab.settings import Settings
@@ -51,6 +54,24 @@ def test_5000_sites_of_mixed_sizes_each_have_an_address():
     plan_additions([], [], plan.inventory)
 
 
+def test_machines_get_equal_loads_and_the_hottest_site_is_split():
+    machines = tuple(f"192.0.2.{n}" for n in range(1, 45))
+    plan = Plan(Settings(sites=301, machines=machines, whole_sites=True), AddressBlock(4078, 1), "")
+    extend(plan, dict(enumerate(region_sizes(plan.settings), 1)), [])
+    place_by_load(plan)
+    cores, loads, holders = expected_cores(plan), Counter(), defaultdict(set)
+    for node in (process for process in plan.processes if process.role != "agent"):
+        machine = plan.machine_of[node.name]
+        loads[machine] += cores[node.site] / 3 if node.role == "site" else REGION_NODE_CORES
+        holders[node.group].add(machine)
+        assert node.address.startswith(f"{machines[machine]}:")
+    assert max(loads.values()) < 1.1 * min(loads.values())
+    assert len(holders[max(cores, key=cores.get)]) == 3 and len(holders["region-01"]) == 5
+    assert len(holders[min(cores, key=cores.get)]) == 1
+    addresses = [a for p in plan.processes for a in (p.address, p.api[len("https://") :]) if a]
+    assert len(set(addresses)) == len(addresses)
+
+
 @pytest.mark.slow
 def test_four_machines_start_fill_load_and_end_a_fleet(tmp_path):
     network = f"127.{random.randrange(1, 255)}.{random.randrange(255)}"
@@ -61,13 +82,14 @@ def test_four_machines_start_fill_load_and_end_a_fleet(tmp_path):
 
     def run(machine):
         folders = f"--dir={tmp_path}/lab-{machine}", f"--out={tmp_path}/out/{machine}"
-        load = "--seed=1", "--seconds=3", "--warmup=1", "--", "--load=0.5"
+        load = "--lists=2", "--seconds=3", "--warmup=1", "--", "--load=0.5", "--fill-meanwhile"
         return many_machines("run", bundle, f"--machine={machine}", "--of=4", *folders, *load)
 
     with ThreadPoolExecutor(4) as pool:
         for ran in pool.map(run, range(4)):
             assert ran.returncode == 0 and "CPU stolen in the set-up" in ran.stderr, ran.stderr
-    parts = [json.loads(path.read_bytes()) for path in tmp_path.glob("out/*/part-*.json")]
+    packed = tmp_path.glob("out/*/part-*.json.zst")
+    parts = [json.loads(zstandard.decompress(path.read_bytes())) for path in packed]
     assert abs(parts[0]["began_at"] - parts[1]["began_at"]) < 1
     assert not any(tmp_path.glob("lab-*/run"))
     assert not any(tmp_path.glob("lab-[23]/machines/*/*"))
@@ -76,8 +98,11 @@ def test_four_machines_start_fill_load_and_end_a_fleet(tmp_path):
     assert report.returncode == 0, report.stdout + report.stderr
     launched = sum(part["figures"]["counts"]["launched"] for part in parts)
     assert f"launched: {launched:,}" in report.stdout
+    assert re.search(r"lists of the empty fleet, by status: \{200: \d+\}", report.stdout)
+    assert "links of site nodes" in report.stdout
+    assert "Profile of site nodes, at the peak" in report.stdout
     assert ["site", "nodes", "12"] in [line.split()[:3] for line in report.stdout.splitlines()]
 
-    (tmp_path / "out/3/part-1.json").unlink()
+    (tmp_path / "out/3/part-1.json.zst").unlink()
     report = many_machines("report", tmp_path / "out")
     assert report.returncode == 1 and "machines [3] have no result" in report.stdout

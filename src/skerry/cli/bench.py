@@ -63,6 +63,8 @@ cut_option = click.option(
     help="Spread the making of tenants over this long, and then that of their VMs.",
 )
 @click.option("--projects-per-s", type=Between(1, 1e6), default=1e6, help="Paces their making.")
+@click.option("--fill-meanwhile", is_flag=True, help="Launch their VMs while tenants are made.")
+@click.option("--aftermath", "aftermath_s", type=Between(0, 3600), default=0, help="Untimed, last.")
 @click.option("--seed", type=int, help="Repeats a workload. The default is a new one.")
 @click.option("--reads/--no-reads", default=True, help="Send status calls, listings and resizes.")
 @keys_option
@@ -110,6 +112,8 @@ def bench(
         raise click.UsageError("Give each --kind once. The stated load runs alone.")
     if plan.tools and STATED not in plan.kinds:
         raise click.UsageError("--tools goes only with the stated load.")
+    if plan.tools and plan.fill_meanwhile:
+        raise click.UsageError("--fill-meanwhile does not go with --tools.")
     if plan.tenants and STATED not in plan.kinds:
         raise click.UsageError("--tenants goes only with the stated load.")
     if plan.at_peak and STATED in plan.kinds:

@@ -8,7 +8,7 @@ from pytest import approx
 from skerry.lab.bench.full_hosts import choose_hosts
 from skerry.lab.bench.shares import divide, spread
 from skerry.lab.bench.traces import LONE
-from skerry.lab.bench.workload import FULLNESS, plan_workload
+from skerry.lab.bench.workload import FULLNESS, MEAN_LIFE_S, plan_workload
 
 
 def test_the_full_size_load_has_the_stated_shape():
@@ -25,6 +25,24 @@ def test_the_full_size_load_has_the_stated_shape():
     assert sum(launch.tenant == 0 for launch in launches) / len(launches) > 0.1
     assert sum(tenant.is_tight for tenant in workload.tenants) == 250
     assert max(base.values()) < 1500
+
+
+def test_sites_of_mixed_sizes_get_loads_that_they_have_room_for():
+    site_cores = [40 * 144, 144, 288, 144, 864] * 120
+    workload = plan_workload(site_cores, seed=5, load=0.1, tenant_count=5000)
+    launches = list(islice(workload.launches(workload.tenants, Random(1)), 60_000))
+    by_site, used = Counter(launch.site for launch in launches), Counter()
+    for site, cores in (vm for tenant in workload.tenants for vm in tenant.base):
+        used[site] += cores
+    at_large = [count for site, count in by_site.items() if site % 5 == 0]
+    bursts = [launch.site for launch in launches if launch.burst.size > 4]
+
+    assert workload.mean_life_s == MEAN_LIFE_S
+    assert sum(at_large) / len(launches) == approx(0.8, abs=0.04)
+    assert max(at_large) / fmean(at_large) == approx(10, rel=0.2)
+    assert fmean(site % 5 == 0 for site in bursts) > 0.99
+    assert used.total() / sum(site_cores) == approx(FULLNESS, abs=0.02)
+    assert max(used[site] / cores for site, cores in enumerate(site_cores)) < FULLNESS + 0.1
 
 
 def test_a_burst_enters_at_one_site_and_as_often_elsewhere_as_a_lone_launch():

@@ -85,7 +85,13 @@ class Calls:
         self.last_failure: Answer | None = None
         # Only calls that are due in this span are timed. Every answer is checked.
         self.timed_from, self.timed_until = NEVER, NEVER
+        # The load goes on for so long after it, and is then counted only by second and period.
+        self.aftermath_s = 0.0
         self._fleet, self._workload, self._random = fleet, workload, random
+
+    @property
+    def sent_until(self) -> float:
+        return self.timed_until + self.aftermath_s
 
     async def launch(
         self,
@@ -346,7 +352,7 @@ class Calls:
         is_whole = int(page.headers[b"skerry-unavailable-sites"]) <= self._missing_sites
         if not is_whole:
             self._count(PARTIAL, due)
-            self._count(f"second {self._second(due)}: {PARTIAL}", due)
+            self._count_by_second(PARTIAL, due)
         return age_ms / 1000, is_whole
 
     def _time_parts(self, books: Books, site: int, took_ms: float, parts: breakdown.Parts) -> None:
@@ -375,10 +381,10 @@ class Calls:
             self._time(ONE_SITE, due, took_ms)
             if outcome != RIGHTS_IN_HAND:
                 self._time(ONE_SITE_WAITED, due, took_ms)
-        if due >= self.timed_from:
-            self._time(f"second {self._second(due)}", due, took_ms)
+        if self.timed_from <= due < self.sent_until:
+            self.figures.add(f"second {self._second(due)}", took_ms)
             period = self._second(due) // PERIOD_S
-            self._time(f"period {period} at {self._fleet.sites[site]['name']}", due, took_ms)
+            self.figures.add(f"period {period} at {self._fleet.sites[site]['name']}", took_ms)
 
     def _time(self, series: str, due: float, duration_ms: float) -> None:
         if self.timed_from <= due < self.timed_until:
@@ -387,6 +393,10 @@ class Calls:
     def _count(self, what: str, due: float) -> None:
         if self.timed_from <= due < self.timed_until:
             self.figures.counts[what] += 1
+
+    def _count_by_second(self, what: str, due: float) -> None:
+        if self.timed_from <= due < self.sent_until:
+            self.figures.counts[f"second {self._second(due)}: {what}"] += 1
 
     def _second(self, due: float) -> int:
         return int(max(due - self.timed_from, -1))
@@ -397,8 +407,10 @@ class Calls:
             self.figures.wrong(f"{call} gave {answer}")
         elif self.timed_from <= due:
             cause = {NOT_SENT: "not sent", BROKEN: "connection broke"}.get(answer.status)
-            self.figures.failed(f"{call} {cause or answer.status}", answer)
-            self._count(f"second {self._second(due)}: {call} {cause or answer.status}", due)
+            kind = f"{call} {cause or answer.status}"
+            is_after = self.aftermath_s and due >= self.timed_until
+            self.figures.failed(f"after the timing, {kind}" if is_after else kind, answer)
+            self._count_by_second(kind, due)
 
     def _check(self, fault: str | None) -> None:
         if fault:

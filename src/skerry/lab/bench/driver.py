@@ -25,6 +25,7 @@ from skerry.runtime.errors import Unavailable
 STATUS_CALLS, LISTINGS = 7.0, 1.0
 LARGE_PAGE_SHARE, POLL_SHARE = 0.01, 0.05
 FILL_ATTEMPTS = 12
+AWAIT_TENANT_S = 0.2
 # Making a tenant takes about two seconds of round trips.
 MOST_TENANTS_A_LANE = 50
 # A burst's connections are opened this long before it. One process's handshakes would otherwise
@@ -63,20 +64,46 @@ class Driver:
         self.calls = Calls(fleet, workload, self._random, missing_sites)
 
     async def create_tenants(self, least_s: float = 0.0) -> None:
+        await self._create_all(self._tenants, least_s, self.advance)
+
+    async def fill(self, least_s: float = 0.0) -> None:
+        base = [(b.tenant.number, vm) for b in self._books.values() for vm in b.tenant.prefill()]
+        self._random.shuffle(base)
+        await self._launch_all(base, least_s)
+
+    async def create_and_fill(self, least_s: float) -> None:
+        """Each tenant's VMs are spread over the time that is left once it has been made."""
+        first, *rest = tenants = self._tenants
+        placed = (
+            (self._random.uniform(order / len(tenants), 1), tenant.number, vm)
+            for order, tenant in enumerate(tenants)
+            for vm in tenant.prefill()
+        )
+        base = [(number, vm) for _, number, vm in sorted(placed, key=lambda each: each[0])]
+        await self._create_all([first], 0.0)
+        await asyncio.gather(self._create_all(rest, least_s), self._launch_all(base, least_s))
+
+    async def _create_all(
+        self, tenants: list[Tenant], least_s: float, advance: Callable[[], None] = lambda: None
+    ) -> None:
         async def create(tenant: Tenant) -> None:
             where = self._fleet, self._access, tenant.sites[0]
             project_id, token = await open_project(*where, f"{self._workload.kind}-{tenant.number}")
             await set_quota(*where, project_id, *tenant.limits)
             sends_keys = self._sends_keys(tenant.number)
             self._books[tenant.number] = Books(tenant, project_id, token, sends_keys)
-            self.advance()
+            advance()
 
-        lanes = max(self._lanes, len(self._tenants) // MOST_TENANTS_A_LANE)
-        await for_each_over(least_s, self._tenants, create, lanes)
+        lanes = max(self._lanes, len(tenants) // MOST_TENANTS_A_LANE)
+        await for_each_over(least_s, tenants, create, lanes)
 
-    async def fill(self, least_s: float = 0.0) -> None:
-        async def launch(wanted: tuple[Books, Life]) -> None:
-            books, (_, dies_s, site, cores, ram_mb, _) = wanted
+    async def _launch_all(self, base: list[tuple[int, Life]], least_s: float) -> None:
+        """Each is given with its tenant's number."""
+
+        async def launch(wanted: tuple[int, Life]) -> None:
+            tenant, (_, dies_s, site, cores, ram_mb, _) = wanted
+            while not (books := self._books.get(tenant)):
+                await asyncio.sleep(AWAIT_TENANT_S)
             size, fields = Amount(1, cores, ram_mb), self._more_fields(books)
             for _ in range(FILL_ATTEMPTS):
                 if vm := await self.calls.launch(books, site, size, site, now(), LONE, fields):
@@ -90,8 +117,6 @@ class Driver:
                 f"use a new lab. The last failure: {self.calls.last_failure}"
             )
 
-        base = [(books, vm) for books in self._books.values() for vm in books.tenant.prefill()]
-        self._random.shuffle(base)
         await for_each_over(least_s, base, launch, self._lanes)
         gc.collect()
         gc.freeze()
@@ -111,10 +136,10 @@ class Driver:
         others = self._other_calls(start) if reads else iter([(NEVER, self._status)])
         other_due, other = next(others)
         with closing(Alarm()) as alarm:
-            while (due := min(start + launch.at_s, other_due)) < calls.timed_until:
+            while (due := min(start + launch.at_s, other_due)) < calls.sent_until:
                 if due > now():
                     await alarm.at(due)
-                if due >= calls.timed_from:
+                if calls.timed_from <= due < calls.timed_until:
                     calls.figures.add(LATENESS, (now() - due) * 1000)
                 if due == other_due:
                     self._running.start(other(due))
@@ -204,7 +229,7 @@ class Driver:
         await self._end(books, vm, due + life_s, polls)
 
     async def _end(self, books: Books, vm: Vm, due: float, follow: bool) -> None:
-        if due < self.calls.timed_until:
+        if due < self.calls.sent_until:
             await asyncio.sleep(due - now())
             await self.calls.delete(books, vm, self._entry(vm.site), now(), follow)
 

@@ -15,7 +15,7 @@ import msgspec
 
 from skerry.lab.bench.client import MAX_CONNECTIONS, NOT_SENT, Answer, Endpoint
 from skerry.lab.bench.renewal import Renewals
-from skerry.lab.bench.workload import FLAVOR_CORES
+from skerry.lab.bench.workload import FLAVOR_CORES, small_sites
 from skerry.lab.control import Lab
 from skerry.lab.folder import Folder
 from skerry.lab.geography import round_trip_ms
@@ -54,6 +54,9 @@ class Fleet:
                 [Endpoint(url, tls, max_connections, renewals) for url in urls or site["api"]]
             )
         self._random = Random()
+        # A client keeps to one node of a small site, or most of its rare calls would be handshakes.
+        sizes = [sum(host["vcpus"] for host in site["hosts"]) for site in self.sites]
+        self._usual = {site: self._random.random() for site in small_sites(sizes)}
 
     def site_cores(self) -> list[int]:
         """Each site's capacity."""
@@ -70,7 +73,7 @@ class Fleet:
     ) -> Answer:
         """Call one of the site's nodes, moving on from any that refuses the connection."""
         endpoints = self.endpoints[site]
-        first = int(self._random.random() * len(endpoints))
+        first = int((self._usual.get(site) or self._random.random()) * len(endpoints))
         for step in range(len(endpoints)):
             answer = await endpoints[first - step].call(method, path, token, body, extra)
             if answer.status != NOT_SENT:

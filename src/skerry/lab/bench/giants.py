@@ -50,12 +50,14 @@ def giant_for(rate: float, servers: int, spare: float) -> Giant:
     return Giant(rate, servers, spare, spare > 0, mean_burst=mean, largest_burst=largest)
 
 
-def draw_giant(giant: Giant, sites: int, seed: int, seconds: float) -> Trace:
+def draw_giant(
+    giant: Giant, sites: int, seed: int, seconds: float, sizes: Sequence[float] = ()
+) -> Trace:
     """The first servers are deleted at a pace that keeps its use level."""
-    random = Random(f"giant {seed}")
+    random, sizes = Random(f"giant {seed}"), sizes or [1.0] * sites
 
     def odds() -> list[float]:
-        return list(accumulate(random.lognormvariate(0, giant.skew) for _ in range(sites)))
+        return list(accumulate(size * random.lognormvariate(0, giant.skew) for size in sizes))
 
     def flavor() -> tuple[int, int]:
         cores = random.choices(FLAVOR_CORES, _CORES_ODDS)[0]

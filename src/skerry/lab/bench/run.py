@@ -34,7 +34,7 @@ from skerry.lab.bench.workload import (
     sends_keys,
 )
 from skerry.lab.wan.routes import RelayReport, combine
-from skerry.runtime.errors import Invalid
+from skerry.runtime.errors import Invalid, Unavailable
 
 LAUNCHES_PER_PROCESS_S = 200
 LAUNCHES_PER_TENANT_PROCESS_S = 90
@@ -57,6 +57,12 @@ class Plan:
     set_up_s: float = 0.0
     # The most projects that all the parts together make in a second.
     projects_per_s: float = math.inf
+    # Fills the fleet while its tenants are made, which nearly halves a paced set-up. It is off as
+    # neither step can then be timed alone. Turn it on where machines are paid for by the minute
+    # (journal/design/many-machines.md).
+    fill_meanwhile: bool = False
+    # The load goes on for so long after the timing, for faults that must stay out of its figures.
+    aftermath_s: float = 0.0
     reads: bool = True
     # Of the short-lived VMs, those that are polled until ACTIVE and until they are gone.
     follow: float = 1.0
@@ -112,21 +118,22 @@ def _run(
     tenants = [tenant for _, own in ours for tenant in own]
     base_vms = sum(len(tenant.base) for tenant in tenants)
     spared = leaders_of(directory) if plan.spare_leaders else []
-    shares = Shares(
-        [
-            (ToolsDriver if plan.tools and workload.kind != GIANT else Driver)(
-                Fleet(directory, spared),
-                workload,
-                own,
-                access,
-                f"{plan.seed} {own[0].number}{own[0].prefix}",
-                len(plan.kinds),
-                lambda tenant: sends_keys(plan.keys, tenant, plan.seed),
-                missing,
-            )
-            for workload, own in ours
-        ]
-    )
+    drivers = [
+        (ToolsDriver if plan.tools and workload.kind != GIANT else Driver)(
+            Fleet(directory, spared),
+            workload,
+            own,
+            access,
+            f"{plan.seed} {own[0].number}{own[0].prefix}",
+            len(plan.kinds),
+            lambda tenant: sends_keys(plan.keys, tenant, plan.seed),
+            missing,
+        )
+        for workload, own in ours
+    ]
+    for driver in drivers:
+        driver.calls.aftermath_s = plan.aftermath_s
+    shares = Shares(drivers)
     step_seconds = {}
 
     def step(name: str, label: str, total: int, *arguments: float) -> None:
@@ -141,8 +148,12 @@ def _run(
         say(f"Filling a few hosts ({len(full):,})")
         ballast_token = uvloop.run(fill_hosts(directory, access, full))
         paced_s = sum(len(workload.tenants) for workload in workloads) / plan.projects_per_s
-        step("create_tenants", "Creating tenants", len(tenants), max(plan.set_up_s, paced_s))
-        step("fill", "Launching the long-lived VMs", base_vms, plan.set_up_s)
+        making_s = max(plan.set_up_s, paced_s)
+        if plan.fill_meanwhile:
+            step("create_and_fill", "Creating tenants and their long-lived VMs", base_vms, making_s)
+        else:
+            step("create_tenants", "Creating tenants", len(tenants), making_s)
+            step("fill", "Launching the long-lived VMs", base_vms, plan.set_up_s)
         if when_filled:
             plan = replace(plan, start_at=when_filled())
         rate = sum(w.launches_per_s * tenant.share for w in workloads for tenant in w.tenants)
@@ -150,10 +161,14 @@ def _run(
         figures = Figures()
         cores, memory_mb, (before, after) = _hold(shares, directory, plan, figures, say)
         time.sleep(SETTLE_S)
-        step("audit", "Checking each tenant's VMs", len(tenants))
+        try:
+            step("audit", "Checking each tenant's VMs", len(tenants))
+            uvloop.run(_audit_hosts(Fleet(directory), access, figures, plan))
+        except Unavailable as error:
+            # The run has failed, but its figures may show why.
+            figures.wrong(f"the VMs could not be checked at the end: {error}")
         for part in shares.do("figures", lambda _: None):
             figures.merge(part)
-        uvloop.run(_audit_hosts(Fleet(directory), access, figures, plan))
         if not plan.keep:
             step("clean_up", "Deleting the VMs", base_vms)
             uvloop.run(empty_hosts(directory, ballast_token))
@@ -165,7 +180,7 @@ def _run(
 
 def _workloads(fleet: Fleet, plan: Plan) -> list[Workload]:
     """A giant's launches and servers come out of the others', so that the totals stay."""
-    site_cores, seconds = fleet.site_cores(), plan.warmup_s + plan.seconds
+    site_cores, seconds = fleet.site_cores(), plan.warmup_s + plan.seconds + plan.aftermath_s
     rate, load, fullness = (
         len(site_cores) * LAUNCHES_PER_SITE_S * plan.load,
         plan.load,

@@ -72,7 +72,8 @@ def giant_workload(
     giant: Giant, seed: int, site_cores: Sequence[int], seconds: float
 ) -> TracedWorkload:
     """Its one tenant has its share of the launches of the whole fleet."""
-    whole = draw_giant(giant, len(site_cores), seed, seconds)
+    largest = max(site_cores)
+    whole = draw_giant(giant, len(site_cores), seed, seconds, [c / largest for c in site_cores])
     whole = spilled(replace(whole, number=1), [GIANTS_PART * cores for cores in site_cores])
     tenant, rate = _tenant(whole, LAUNCHES_SHARE, seconds, seconds), giant.rate / LAUNCHES_SHARE
     traces = [tenant.trace]

@@ -2,14 +2,14 @@
 
 Tenants follow Zipf's law, a tenant with n VMs uses about √n sites, and the hottest site has ten
 times the mean launch rate. Short-lived VMs come and go over a long-lived base that fills every
-site equally.
+site equally. Where sites differ in size, their load does too, and only large ones are hot.
 """
 
 import math
 from bisect import bisect
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field, replace
-from itertools import accumulate
+from itertools import accumulate, chain
 from random import Random
 from typing import Literal, NamedTuple, TypeVar
 
@@ -39,6 +39,11 @@ TIGHT_EVERY = 20
 TIGHT_QUOTA, USUAL_QUOTA = 1.25, 3.0
 MEAN_LIFE_S = 10.0
 LIFE_SIGMA = 1.2
+# Of a site's cores, the most by which chance may take its long-lived VMs past their mean.
+BASE_EXCESS = 0.05
+TRIES_FOR_A_LARGE_SITE = 20
+# Among more, sorting them all for each tenant would take minutes.
+MOST_SITES_SORTED = 500
 _FLAVOR_STEPS = tuple(accumulate(FLAVOR_SHARES))
 
 
@@ -103,6 +108,7 @@ class Workload:
     tenants: list[Tenant]
     kind: str = STATED
     resizes_a_launch: float = RESIZES_A_LAUNCH
+    small_sites: frozenset[int] = frozenset()
 
     def flavors(self) -> set[tuple[int, int]]:
         """The cores and RAM of each."""
@@ -123,6 +129,8 @@ class Workload:
             at_s += random.expovariate(steps[-1] * self.launches_per_s)
             tenant, is_burst = pick(arrivals, steps, random)
             site = self.site_for(tenant, random)
+            for _ in range(TRIES_FOR_A_LARGE_SITE * is_burst):
+                site = self.site_for(tenant, random) if site in self.small_sites else site
             count = round(tenant.burst_size * random.uniform(0.75, 1.25)) if is_burst else 1
             burst = Burst(at_s, count) if count > 1 else LONE
             for _ in range(count):
@@ -176,23 +184,34 @@ def plan_workload(
     random = Random(seed)
     count = len(site_cores)
     rate = count * LAUNCHES_PER_SITE_S * load
-    heat = _site_heat(count, random)
+    heat = launch_shares(site_cores, random)
     site_vms = [cores * fullness / MEAN_CORES for cores in site_cores]
     # No site is more than half short-lived, so the hottest keeps room for its bursts.
     life_s = min(MEAN_LIFE_S, *(v / 2 / (rate * h) for v, h in zip(site_vms, heat, strict=True)))
     base_vms = [vms - rate * share * life_s for vms, share in zip(site_vms, heat, strict=True)]
 
     shares = zipf(tenant_count or max(TIGHT_EVERY, round(count * TENANTS_PER_SITE)), 1.0)
-    used = [_choose_sites(heat, share * sum(site_vms), random) for share in shares]
+    all_vms, all_base_vms, largest = sum(site_vms), sum(base_vms), max(site_cores)
+    # Hot sites have more tenants, but cold ones need enough of them to be filled.
+    odds = [math.sqrt(h * (cores / largest)) for h, cores in zip(heat, site_cores, strict=True)]
+    steps = list(accumulate(odds))
+    used = [_choose_sites(odds, steps, share * all_vms, random) for share in shares]
     launch_weights = _balance(used, shares, heat)
-    base_weights = _balance(used, shares, [vms / sum(base_vms) for vms in base_vms])
+    base_weights = _balance(used, shares, [vms / all_base_vms for vms in base_vms])
     # The largest tenant is left out, or one draw would decide a tenth of the load.
     tight = set(random.sample(range(1, len(shares)), len(shares) // TIGHT_EVERY))
 
+    bases = []
+    for share, sites, weights in zip(shares, used, base_weights, strict=True):
+        homes = random.choices(sites, weights, k=round(share * all_base_vms))
+        bases.append([(site, draw_cores(random)) for site in homes])
+    small = small_sites(site_cores)
+    room = {site: base_vms[site] * MEAN_CORES + BASE_EXCESS * site_cores[site] for site in small}
+    # The smallest tenants choose first, as they have the fewest sites.
+    bases = [_fitted(*each, room) for each in zip(bases[::-1], used[::-1], strict=True)][::-1]
+
     tenants = []
-    for number, (share, sites) in enumerate(zip(shares, used, strict=True)):
-        homes = random.choices(sites, base_weights[number], k=round(share * sum(base_vms)))
-        base = [(site, draw_cores(random)) for site in homes]
+    for number, (share, sites, base) in enumerate(zip(shares, used, bases, strict=True)):
         passing = share * rate * life_s
         headroom = TIGHT_QUOTA if number in tight else USUAL_QUOTA
         mean_cores = sum(cores for _, cores in base) + passing * MEAN_CORES
@@ -209,7 +228,23 @@ def plan_workload(
                 math.ceil(headroom * mean_cores),
             )
         )
-    return Workload(count, rate, life_s, tenants)
+    return Workload(count, rate, life_s, tenants, small_sites=small)
+
+
+def small_sites(site_cores: Sequence[int]) -> frozenset[int]:
+    largest = max(site_cores)
+    return frozenset(site for site, cores in enumerate(site_cores) if 2 * cores <= largest)
+
+
+def launch_shares(site_cores: Sequence[int], random: Random) -> list[float]:
+    """Each site's. Those of a load are the first that its seed draws."""
+    small, total = small_sites(site_cores), sum(site_cores)
+    large_share = 1 - sum(site_cores[site] for site in small) / total
+    heat = iter(_site_heat(len(site_cores) - len(small), random))
+    return [
+        cores / total if site in small else large_share * next(heat)
+        for site, cores in enumerate(site_cores)
+    ]
 
 
 def zipf(count: int, exponent: float) -> list[float]:
@@ -228,11 +263,30 @@ def _site_heat(count: int, random: Random) -> list[float]:
     return random.sample(zipf(count, low), count)
 
 
-def _choose_sites(heat: list[float], vms: float, random: Random) -> list[int]:
-    wanted = max(1, min(len(heat), round(math.sqrt(vms))))
-    # Hot sites have more tenants, but cold ones need enough of them to be filled.
-    order = sorted(range(len(heat)), key=lambda site: random.expovariate(math.sqrt(heat[site])))
-    return order[:wanted]
+def _choose_sites(odds: list[float], steps: list[float], vms: float, random: Random) -> list[int]:
+    sites = range(len(odds))
+    wanted = max(1, min(len(sites), round(math.sqrt(vms))))
+    if len(sites) <= max(MOST_SITES_SORTED, 2 * wanted):
+        return sorted(sites, key=lambda site: random.expovariate(odds[site]))[:wanted]
+    chosen: dict[int, None] = {}
+    while len(chosen) < wanted:
+        chosen[pick(sites, steps, random)] = None
+    return list(chosen)
+
+
+def _fitted(
+    base: list[tuple[int, int]], sites: list[int], room: dict[int, float]
+) -> list[tuple[int, int]]:
+    """A VM that a small site has no `room` for goes to another of its tenant's, or is left out."""
+    fitted = []
+    for number, (home, cores) in enumerate(base):
+        others = (sites[(number + step) % len(sites)] for step in range(len(sites)))
+        for site in chain([home], others):
+            if room.get(site, math.inf) >= cores:
+                room[site] = room.get(site, math.inf) - cores
+                fitted.append((site, cores))
+                break
+    return fitted
 
 
 def _balance(used: list[list[int]], shares: list[float], goals: list[float]) -> list[list[float]]:
