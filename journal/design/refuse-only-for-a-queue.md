@@ -1,5 +1,7 @@
 # A node refuses only for a queue that it has now
 
+**Superseded** by [one door](one-door.md), which has no refused share and no window.
+
 **Decision.** [Making room](short-of-cpu.md) and its rests are gone. A node refuses work for want of CPU only while its own timers are late, and the slighter that lateness is, the longer it may stand.
 
 **Result.** A crowded node that keeps up refuses nothing, on all 13 seeds of `tests/overload/test_short_of_cpu.py`. A starved fleet serves far less than it did. [A window](#a-window) has since mended its slow refusals and most of its late steps, but it does not recover at once. `verification/one_machine` still fails.

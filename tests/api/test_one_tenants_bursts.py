@@ -8,7 +8,7 @@ from simulation.fleet.client import COMPUTE, IMAGE_ID
 from simulation.fleet.fleet import PASSWORD
 from simulation.world.cores import Meter
 from skerry.api.gateway import Gateway
-from skerry.runtime import admission
+from skerry.runtime import door
 
 GROUPS = f"{COMPUTE}/os-server-groups"
 # Only replies take time.
@@ -52,7 +52,7 @@ def test_a_burst_of_large_listings_does_not_freeze_their_node(make_fleet, monkey
 def test_a_storm_of_one_users_logins_leaves_room_for_anothers(make_fleet, monkeypatch):
     fleet = make_fleet(sites=1)
     fleet.new_tenant("other")
-    monkeypatch.setattr(admission, "MAX_WAITING", 16)
+    monkeypatch.setattr(door, "MAX_WAITING", 16)
     storm = [fleet.anonymous.begin_login("demo", PASSWORD, "demo") for _ in range(100)]
     other = fleet.anonymous.begin_login("other", PASSWORD, "other")
     assert 429 in {login.result().status for login in storm}

@@ -5,14 +5,14 @@ from collections import Counter
 import pytest
 
 from simulation.fleet.client import COMPUTE
-from skerry.runtime import admission
+from skerry.runtime import door
 
 
 @pytest.mark.parametrize("seed", range(1, 6))
 def test_everything_reconnects_while_clients_fill_the_api(make_fleet, monkeypatch, seed):
     """hashicorp/nomad#17180: the leaders stay, the excess is shed, and listings are soon fresh."""
     fleet = make_fleet(seed)
-    monkeypatch.setattr(admission, "MAX_WAITING", 16)
+    monkeypatch.setattr(door, "MAX_WAITING", 16)
     servers = {fleet.tenant.at(site).boot() for site in fleet.sites}
     leaders = {site: fleet.leader(site) for site in fleet.sites}
     endpoints = [node for site in fleet.sites for node in fleet.nodes(site)]

@@ -15,7 +15,7 @@ from skerry.models.ports import FloatingRow, PortRow
 from skerry.models.quota import Ledger
 from skerry.models.servers import Server
 from skerry.networks.recovery import digest_of, digests_in
-from skerry.runtime.admission import Admission
+from skerry.runtime.door import Door
 from tests.api.route_table import CASES
 from tests.api.things import Things
 
@@ -51,15 +51,19 @@ def test_a_change_that_is_shed_part_way_is_refused_only_if_nothing_was_done(
 ):
     replicas = 3 if "{staged_image}" in case.path else 1  # An upload needs two machines.
     fleet = make_fleet(sites=4, regions=2, replicas=replicas, workers=1)
-    enter, turns_left = Admission.enter, math.inf
+    gives_turn, wait, turns_left = Door.gives_turn, Door.wait, math.inf
 
-    def enter_or_shed(admission, ticket, *more, **named):
+    def give_while_any_is_left(door, ticket):
         nonlocal turns_left
-        if (turns_left := turns_left - 1) < 0:
-            raise admission._shed_one(ticket)
-        enter(admission, ticket, *more, **named)
+        return (turns_left := turns_left - 1) >= 0 and gives_turn(door, ticket)
 
-    monkeypatch.setattr(Admission, "enter", enter_or_shed)
+    def wait_or_shed(door, ticket, kind, then):
+        if turns_left < 0 and not kind.is_glance:
+            return then(door._refusal(ticket))
+        return wait(door, ticket, kind, then)
+
+    monkeypatch.setattr(Door, "gives_turn", give_while_any_is_left)
+    monkeypatch.setattr(Door, "wait", wait_or_shed)
     for turns in count():
         is_of_the_user = "{user}" in case.path or "auth/tokens" in case.path
         owner = fleet.tenant if is_of_the_user else fleet.new_tenant(f"web-{turns}")

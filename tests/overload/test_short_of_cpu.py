@@ -1,12 +1,9 @@
 """Every node of a fleet shares one core with other programs, which never rest."""
 
-from itertools import chain, repeat
-
 import pytest
 
 from simulation.fleet import COMPUTE
 from simulation.world.cores import Core, Meter
-from skerry.directory.standing import TRUST_S
 from skerry.models.servers import Server
 from skerry.runtime import strain
 from tests.overload.loads import refused, share, steadily, took_s
@@ -73,18 +70,6 @@ def test_slow_nodes_at_another_site_cause_no_refusal_here(fleet):
         fleet.web.wait_for(call.result().expect(202).id, "ACTIVE", within_s=5)
 
 
-def test_a_status_call_that_takes_the_long_way_is_not_refused_as_dear_work(fleet, monkeypatch):
-    """Each call's first draw lets it in, and a second would refuse it."""
-    node = fleet.followers(HERE)[0]
-    monkeypatch.setattr(strain.Strain, "_note_lateness", lambda *_: None)
-    node.runtime.strain.refused_share = 0.5
-    fleet.world.run_for(2 * TRUST_S)
-    for path in fleet.paths.values():
-        node.program.api._chance = chain([1.0], repeat(0.0)).__next__
-        fleet.web.at(node).get(path).expect(200)
-    fleet.web.at(node).launch(1, HERE).expect(429)
-
-
 def starve(fleet, seconds):
     fleet.core.runnable += 3 * OTHER_PROGRAMS
     more = steadily(fleet.world, 16, seconds, lambda _: fleet.web.begin("GET", fleet.paths[HERE]))
@@ -142,12 +127,10 @@ def test_crowded_followers_wait_longer_for_a_stalled_leader_but_not_for_a_dead_o
     assert fleet.leader(HERE) in others
 
 
-def test_launches_get_half_the_share_that_status_calls_do(fleet):
+def test_a_site_that_keeps_stopping_but_keeps_up_refuses_nothing(fleet):
     fleet.core.runnable -= OTHER_PROGRAMS
     for node in fleet.nodes(HERE):
         node.stutter(STOPS_FOR_S, 0.05)
     load(fleet, 10)
     launches, reads = load(fleet, 60)
-    assert refused(reads) and share(launches, 202) > share(reads, 200) / 2
-    assert share(launches, 202, 429) == 1
-    assert took_s(refused(launches), 50) < STOPS_FOR_S + 0.1
+    assert share(launches, 202) == share(reads, 200) == 1

@@ -1,7 +1,5 @@
 """A node that runs a tenth of the time costs the other nodes' clients no error."""
 
-import asyncio
-
 import pytest
 
 from simulation.faults import STUTTERS_S
@@ -67,26 +65,27 @@ def test_a_group_that_is_slow_all_over_is_not_asked_again_and_again(fleet):
     assert len(reads) / 2 < len(refused(reads)) <= shed < 1.2 * len(reads)
 
 
-def test_a_slow_node_refuses_its_own_clients_but_no_delete_and_no_operator(fleet):
+def test_an_overloaded_slow_node_refuses_its_own_clients_but_no_delete_and_no_operator(fleet):
     slow = fleet.followers(HOME)[0]
     tenant = fleet.tenant.at(slow)
     doomed = [tenant.boot(site=HOME) for _ in range(8)]
     slow.stutter(0.5, 0.05)
     fleet.world.run_for(8)
-    launches = [tenant.begin_launch(1, HOME) for _ in range(20)]
-    assert share(launches, 429) > 0.6
-    assert int(refused(launches)[0].result().headers["retry-after"]) > 1
+    launches = steadily(fleet.world, 800, 10, lambda _: tenant.begin_launch(1, HOME))
+    fleet.world.run_for(5)
     assert share([tenant.begin_destroy(server_id) for server_id in doomed], 204) == 1
     for client, path in (fleet.admin, f"/fleet/v1/groups/{HOME}"), (fleet.anonymous, "/healthz"):
         assert not refused([client.at(slow).begin("GET", path) for _ in range(10)])
+    assert share(launches, 429) > 0.6
 
 
 def fill_queue(monkeypatch, node):
-    def refuse(_ticket):
+    def refuse(_ticket, _kind, then):
         node.runtime.counts["requests_shed"] += 1
-        raise Overloaded("This site is overloaded.")
+        then(Overloaded("This site is overloaded."))
 
-    monkeypatch.setattr(node.program.homes.rpc.admission, "enter", refuse)
+    monkeypatch.setattr(node.program.homes.rpc.door, "gives_turn", lambda _: False)
+    monkeypatch.setattr(node.program.homes.rpc.door, "wait", refuse)
 
 
 def test_a_node_that_works_off_a_freeze_is_gone_around(fleet, monkeypatch):
@@ -110,14 +109,11 @@ def test_a_read_that_a_full_site_refuses_gets_429_although_one_member_is_silent(
     path = f"{COMPUTE}/servers/{fleet.tenant.boot(site=HOME)}"
     clients = [fleet.tenant.at(node) for node in site_nodes(fleet, but=fleet.nodes(HOME))]
 
-    def keep_waiting(ticket):
-        ticket.granted = asyncio.get_running_loop().create_future()
-
     reads = []
     for silent in fleet.nodes(HOME):
         for node in fleet.nodes(HOME):
             fill_queue(monkeypatch, node)
-        monkeypatch.setattr(silent.program.homes.rpc.admission, "enter", keep_waiting)
+        monkeypatch.setattr(silent.program.homes.rpc.door, "wait", lambda *_: None)
         reads += [client.begin("GET", path) for client in clients]
         fleet.world.run_for(15)
     assert took_s(reads, 100) > 1

@@ -4,7 +4,9 @@ import pytest
 
 from simulation.fleet import COMPUTE
 from simulation.world.cores import CallMeter, Core
-from skerry.runtime.window import NARROWEST, QUEUE
+from skerry.runtime.charges import Ticket
+from skerry.runtime.door import FEWEST_TURNS, MAX_TURNS
+from skerry.runtime.lanes import CHANGE
 from tests.overload.loads import refused, share, steadily, took_s
 
 SITE, CALL_S, RIVALS = "site-001", 2e-6, 50
@@ -47,34 +49,37 @@ def test_it_builds_no_queue_finishes_what_it_accepts_and_recovers(make_fleet, se
             tenant.wait_for(call.result().id, "ACTIVE", within_s=1)
     world.run_for(10)
     for node in nodes:
-        assert node.runtime.strain.window.is_open and not node.runtime.strain.window.unfinished
+        door = node.program.homes.rpc.door
+        assert door._turns.places == MAX_TURNS and not (door._running or door.overrun)
 
 
-def narrow_window(node, monkeypatch):
-    """As a second or two of lateness on a crowded machine leaves it."""
-    monkeypatch.setattr(node.runtime.strain, "_fit_window", lambda *_: None)
-    node.runtime.strain.window.width = NARROWEST
+def starve(node, monkeypatch):
+    """As a second or two of lateness leaves its door."""
+    monkeypatch.setattr(node.runtime.strain, "on_change", lambda _: None)
+    (door := node.program.homes.rpc.door)._fit(1.0)
+    assert door._turns.places == FEWEST_TURNS
 
 
-def test_calls_that_wait_for_a_cut_site_get_no_other_project_refused(make_fleet, monkeypatch):
+@pytest.mark.parametrize(("projects", "calls"), [(1, 20), (2, 20), (5, 3), (5, 1)])
+def test_calls_that_wait_for_a_cut_site_get_no_other_project_refused(
+    make_fleet, monkeypatch, projects, calls
+):
     fleet = make_fleet(1)
     node = fleet.leader(SITE)
-    waiter, neighbour = (fleet.new_tenant(name).at(node) for name in ("a", "b"))
-    far, near = waiter.boot(site="site-002"), neighbour.boot(site=SITE)
+    neighbour, *waiters = (fleet.new_tenant(f"t{n}").at(node) for n in range(1 + projects))
+    far, near = [each.boot(site="site-002") for each in waiters], neighbour.boot(site=SITE)
     fleet.cut("site-002")
-    for _ in range(QUEUE):
-        waiter.begin("GET", f"{COMPUTE}/servers/{far}")
+    starve(node, monkeypatch)
+    for waiter, id in list(zip(waiters, far, strict=True)) * calls:
+        waiter.begin("GET", f"{COMPUTE}/servers/{id}")
     fleet.world.run_for(0.1)
-    narrow_window(node, monkeypatch)
     neighbour.show(near).expect(200)
     neighbour.destroy(near).expect(204)
-    waiter.show(far).expect(429)
-    burst = [neighbour.begin_launch(1, "site-002") for _ in range(2 * NARROWEST)]
-    assert len(refused(burst)) == NARROWEST
+    neighbour.launch(1, SITE).expect(202)
 
 
 @pytest.mark.parametrize("at", ["entry", "home"])
-def test_a_full_window_refuses_no_end_of_access(make_fleet, monkeypatch, at):
+def test_an_overloaded_door_refuses_no_end_of_access(make_fleet, monkeypatch, at):
     fleet = make_fleet(1)
     entry = fleet.leader(SITE)
     admin = fleet.new_tenant("boss", role="admin").at(entry)
@@ -83,35 +88,24 @@ def test_a_full_window_refuses_no_end_of_access(make_fleet, monkeypatch, at):
     user = tenant.get(TOKENS, subject).expect(200).json["token"]["user"]["id"]
     regions = [node for group in fleet.groups.keys() - fleet.sites for node in fleet.nodes(group)]
     for node in [entry] if at == "entry" else regions:
-        narrow_window(node, monkeypatch)
-        for number in range(QUEUE):
-            node.runtime.strain.window.unfinished[number] = f"project-{number}"
-    admin.post("/identity/v3/projects", {"project": {"name": "new"}}).expect(429)
+        starve(node, monkeypatch)
+        flood(fleet.world, node, admin.project_id, seconds=10)
+    fleet.world.run_for(2)
+    creates = [
+        admin.begin("POST", "/identity/v3/projects", {"project": {"name": f"new-{n}"}})
+        for n in range(20)
+    ]
     tenant.delete(TOKENS, subject).expect(204)
     admin.request("PATCH", f"/identity/v3/users/{user}", {"user": {"enabled": False}}).expect(200)
     admin.delete(f"/identity/v3/users/{user}").expect(204)
+    assert refused(creates)
 
 
-_FEW_EACH = pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="Only a project that fills the window is set aside."
-)
+def flood(world, node, project_id, seconds):
+    """Changes that keep their turns until a marker has passed, far faster than markers do."""
+    door, now = node.program.homes.rpc.door, node.runtime.clock.monotonic
 
+    def ask():
+        door.wait(Ticket(project_id, False, now()), CHANGE, lambda _: None)
 
-@pytest.mark.parametrize(
-    ("projects", "calls"), [(2, QUEUE), (5, NARROWEST), pytest.param(5, 1, marks=_FEW_EACH)]
-)
-def test_waiting_calls_of_several_projects_get_no_other_refused(
-    make_fleet, monkeypatch, projects, calls
-):
-    fleet = make_fleet(1)
-    node = fleet.leader(SITE)
-    neighbour, *waiters = (fleet.new_tenant(f"t{n}").at(node) for n in range(1 + projects))
-    far, near = [each.boot(site="site-002") for each in waiters], neighbour.boot(site=SITE)
-    fleet.cut("site-002")
-    for waiter, id in list(zip(waiters, far, strict=True)) * calls:
-        waiter.begin("GET", f"{COMPUTE}/servers/{id}")
-    fleet.world.run_for(0.1)
-    narrow_window(node, monkeypatch)
-    neighbour.show(near).expect(200)
-    for waiter, id in zip(waiters, far, strict=True):
-        waiter.show(id).expect(429)
+    steadily(world, 1500, seconds, lambda _: node.call(ask))

@@ -1,7 +1,6 @@
 """The way in for every request: route, authenticate, admit, and answer within the deadline."""
 
 import asyncio
-import math
 from collections.abc import Callable
 from functools import partial
 from typing import Any
@@ -12,6 +11,7 @@ from msgspec.structs import replace
 from skerry.api.bulky_changes import UNCOUNTED_BYTES, BulkyChanges
 from skerry.api.errors import error_response, fault_response, too_large
 from skerry.api.messages import MAX_BODY_BYTES, Request, Respond, Response
+from skerry.api.porter import Porter
 from skerry.api.recorder import Recorder, asker_of
 from skerry.api.routing import Access, Route, Routes
 from skerry.api.streams import Unhurried
@@ -27,11 +27,12 @@ from skerry.runtime.errors import (
     Forbidden,
     NotFound,
     OutcomeUnknown,
+    Overloaded,
     SkerryError,
     Unauthenticated,
     Unavailable,
 )
-from skerry.runtime.strain import MOST_SHED
+from skerry.runtime.lanes import GLANCE, POLLING_GLANCE, Kind
 from skerry.runtime.workers import Workers
 
 # A handler that is still running this long after its deadline is cancelled.
@@ -39,9 +40,6 @@ GRACE_S = 1.0
 DEADLINE_STEP_S = 0.05
 # A request that has waited this long before it begins needs a timer of its own.
 OUT_OF_ORDER_S = 0.25
-# Clients that came back every second would double the calls that a starved node has to refuse.
-LONGEST_RETRY_AFTER_S = 5
-_SHORT_OF_CPU = "This node is overloaded. Nothing was done. Try again shortly, or at another node."
 _PUBLIC, _TOKEN = Access.PUBLIC, Access.TOKEN
 _READS = ("GET", "HEAD")
 _Then = Callable[[SkerryError | None], None]
@@ -64,8 +62,6 @@ class Gateway:
         self._runtime = runtime = homes.runtime
         self._tokens, self._now = tokens, runtime.clock.monotonic
         self._random_bits, self._after_sync = runtime.random.getrandbits, homes.replica.after_sync
-        self._strain, self._chance = runtime.strain, runtime.random.random
-        self._window = runtime.strain.window
         digits = f"{self._random_bits(60):015x}"
         # The first half of each request's UUID.
         self._id_stem = f"req-{digits[:8]}-{digits[8:12]}-4{digits[12:]}-8"
@@ -78,9 +74,10 @@ class Gateway:
         self._deadlines: dict[asyncio.Task[Any], float] = {}
         self._is_watching = False
         # A worker's writes queue again at its node, so its own turns guard only its own loop.
-        self._admission = homes.rpc.admission
+        self._door = homes.rpc.door
         if not homes.is_worker:
-            self._admission.mark = homes.sync
+            self._door.mark = homes.sync
+        self.porter = Porter(runtime, self._door, monitoring.meter, self.project_of, self._id_stem)
         self._bulky_changes = BulkyChanges(runtime)
         self._recorder = Recorder(homes, tokens, monitoring)
         self._workers = Workers(lambda work: runtime.spawn(work, "serve requests"))
@@ -95,33 +92,27 @@ class Gateway:
         request.id = f"{self._id_stem}{self._random_bits(12):03x}-{self._random_bits(48):012x}"
         began_at = self._now() - request.waited_s
         if request.method == "GET" and not request.body:
-            may, window = False, self._window
+            may = False
             try:
                 route, request.params = self.routes.match("GET", request.path)
                 if route.glance:
-                    is_short = self._strain.refused_share or len(window.unfinished) >= window.width
-                    if is_short and (share := self._share_if_refused(request)):
-                        return self._shed(_Visit(request, respond, began_at, route), share)
                     caller = self._tokens.check(request.headers["x-auth-token"])
                     request.authenticated = caller
                     may = route.access._value_ in caller.roles
-                    may = may and self._admission.lets_pass(caller.project_id)
                     if may and (answer := route.glance(request)):
                         visit = _Visit(request, respond, began_at, route)
                         then = partial(self._answer_glance, visit, answer)
-                        window.unfinished[request.id] = caller.project_id
-                        self._after_sync(then, TIMEOUT_S)
-                        return None
+                        if self._door.lets_glance(caller.project_id):
+                            return self._after_sync(then, TIMEOUT_S)
+                        return self._wait_to_glance(visit, then)
             except NotFound as error:
                 if may:
                     visit = _Visit(request, respond, began_at, route)
-                    if self.after_level:
-                        left_s = began_at + TIMEOUT_S - self._now()
-                        return self.after_level(partial(self._glance_again, visit), left_s)
-                    return self._answer_gone(visit, error)
+                    if self._door.lets_glance(caller.project_id):
+                        return self._find_gone(visit, error)
+                    return self._wait_to_glance(visit, error.with_traceback(None))
                 request.authenticated = None
             except Exception:
-                window.unfinished.pop(request.id, None)
                 request.authenticated = None
         self.usual_way(request, respond, began_at)
 
@@ -137,37 +128,38 @@ class Gateway:
             if len(request.body) > MAX_BODY_BYTES:
                 raise too_large(request.path)
             route, request.params = self.routes.match(request.method, request.path)
-            visit.route, window = route, self._window
-            if self._strain.refused_share or len(window.unfinished) >= window.width:
-                if _is_dear(request, route) and (share := self._share_if_refused(request)):
-                    return self._shed(visit, share)
-                is_delete = request.method == "DELETE" and route.access is not _PUBLIC
-                whose = partial(self.project_of, request.headers)
-                if is_delete and not _may_end_access(route) and window.refuses(whose, True):
-                    return self._shed(visit, MOST_SHED / 2)
-            visit.turn = self._admit(request, route, began_at)
+            visit.route = route
+            visit.turn, kind = self._ticket_for(request, route, began_at)
+            if not self._door.gives_turn(visit.turn):
+                return self._door.wait(visit.turn, kind, partial(self._end_wait, visit))
         except InDoubt:
             pass
         except Exception as error:
             return self._finish(visit, self._response_to(error, request))
-        self._window.unfinished[request.id] = visit.turn.project_id if visit.turn else ""
         self._workers.run(self._serve(visit))
 
-    def _share_if_refused(self, request: Request) -> float:
-        """For want of CPU: 0 to let one request in, or else about how many are refused."""
-        if self._window.refuses(partial(self.project_of, request.headers)):
-            return MOST_SHED
-        share = self._strain.refused_share
-        return share if share and self._chance() < share else 0.0
+    def _end_wait(self, visit: _Visit, refusal: Overloaded | None) -> None:
+        if refusal:
+            return self._finish(visit, self._response_to(refusal, visit.request))
+        self._workers.run(self._serve(visit))
 
-    def _shed(self, visit: _Visit, share: float) -> None:
-        """For want of CPU. It reads no token and raises nothing, as either costs as much again."""
-        self._runtime.counts["requests_shed"] += 1
-        response = fault_response(429, _SHORT_OF_CPU, visit.request.path)
-        response.headers["Retry-After"] = f"{math.ceil(share * share * LONGEST_RETRY_AFTER_S)}"
-        self._finish(visit, response)
+    def _wait_to_glance(self, visit: _Visit, then: _Then | NotFound) -> None:
+        def end_wait(refusal: Overloaded | None) -> None:
+            if refusal:
+                self._finish(visit, self._response_to(refusal, request))
+            elif isinstance(then, NotFound):
+                self._find_gone(visit, then)
+            else:
+                try:
+                    self._after_sync(then, visit.began_at + TIMEOUT_S - self._now())
+                except SkerryError as failure:
+                    then(failure)
 
-    def _admit(self, request: Request, route: Route, began_at: float) -> Ticket:
+        request = visit.request
+        kind = POLLING_GLANCE if self.porter.is_new(request.params["id"]) else GLANCE
+        self._door.wait(Ticket(request.caller.project_id, False, visit.began_at), kind, end_wait)
+
+    def _ticket_for(self, request: Request, route: Route, began_at: float) -> tuple[Ticket, Kind]:
         # Each public route queues alone, so that a storm of logins fails no health check.
         project_id, access = route.pattern, route.access
         if access is not _PUBLIC:
@@ -182,12 +174,14 @@ class Gateway:
             project_id += route.payer(request)
         if request.query and not route.checks_query:
             request.take_only()
-        is_urgent = request.method == "DELETE" or (
-            request.method == "PATCH" and _may_end_access(route)
-        )
-        turn = Ticket(project_id, is_urgent, began_at)
-        self._admission.enter(turn)
-        return turn
+        kind = self.porter.kind_of(request, route)
+        return Ticket(project_id, kind.is_spared, began_at), kind
+
+    def _find_gone(self, visit: _Visit, error: NotFound) -> None:
+        if not self.after_level:
+            return self._answer_gone(visit, error)
+        left_s = visit.began_at + TIMEOUT_S - self._now()
+        self.after_level(partial(self._glance_again, visit), left_s)
 
     def _glance_again(self, visit: _Visit, failure: SkerryError | None) -> None:
         """The copy may have been replaced while it was brought level."""
@@ -206,7 +200,6 @@ class Gateway:
         self, visit: _Visit, answer: Callable[[], Response], failure: SkerryError | None
     ) -> None:
         request = visit.request
-        self._window.unfinished.pop(request.id, None)
         if failure or not self.may_glance():
             return self.usual_way(request, visit.respond, visit.began_at)
         caller = request.caller
@@ -238,10 +231,10 @@ class Gateway:
             if visit.turn is None:
                 ticket.set(None)
                 await self._confirm_caller(request, route)
-                visit.turn = self._admit(request, route, self._now())
+                visit.turn, kind = self._ticket_for(request, route, self._now())
+                if not self._door.gives_turn(visit.turn):
+                    await self._door.wait_for_turn(visit.turn, kind)
             ticket.set(visit.turn)
-            if visit.turn.granted:
-                await visit.turn.granted
             if len(request.body) > UNCOUNTED_BYTES and (caller := request.authenticated):
                 await self._bulky_changes.pace(caller.project_id, route.pattern, request.body)
             if request.method not in _READS and not self._standing.acceptance.is_current():
@@ -264,15 +257,14 @@ class Gateway:
             response = error_response(out_of_time(request), request.path)
         except Exception as error:
             if visit.turn:
-                self._admission.leave(visit.turn, error)
+                self._door.leave(visit.turn, error)
             response = self._response_to(error, request)
         finally:
-            self._window.unfinished.pop(request.id, None)
             self._deadlines.pop(task, None)
             if own_timer:
                 own_timer.cancel()
         if visit.turn:
-            self._admission.leave(visit.turn)
+            self._door.leave(visit.turn)
         if type(response) is Unhurried:
             errand.set(Errand(request_id=request.id, asker=visit.asker))
             ticket.set(None)
@@ -350,25 +342,6 @@ class Gateway:
     def _cancel(self, task: asyncio.Task[Any]) -> None:
         if self._deadlines.pop(task, None) is not None:
             task.cancel()
-
-
-def _is_dear(request: Request, route: Route) -> bool:
-    """A status call was let in by `handle`, whichever way it then takes."""
-    return not (
-        _is_spared(route) or (route.glance and request.method == "GET" and not request.body)
-    )
-
-
-def _is_spared(route: Route) -> bool:
-    """Refusing a health check would only move the load, and an operator must see the overload."""
-    is_for_operators = route.method == "GET" and route.pattern.startswith("/fleet/")
-    is_like_a_delete = route.method == "DELETE" or _may_end_access(route)
-    return route.access is _PUBLIC or is_like_a_delete or is_for_operators
-
-
-def _may_end_access(route: Route) -> bool:
-    """A revocation, a removal, or an edit that may disable an account or set its password."""
-    return route.method in ("DELETE", "PATCH") and route.pattern.startswith("/identity/")
 
 
 def out_of_time(request: Request) -> SkerryError:

@@ -36,6 +36,17 @@ _PLAIN_LINE = re.compile(
 # A client sends the same header lines with most of its requests. These are lines that the parser
 # has accepted, with what it made of them and the length of the body that they announce.
 KnownHeads = dict[bytes, tuple[dict[str, str], int]]
+_KEY = "idempotency-key"
+# The one line that differs from launch to launch.
+_KEY_LINE = re.compile(rb"\r\nidempotency-key: ([!-~]+)(?=\r\n|\Z)", re.IGNORECASE).split
+
+
+def with_key(known: KnownHeads, lines: bytes) -> tuple[dict[str, str], int] | None:
+    """What these lines say, if they are known but for an idempotency key."""
+    parts = _KEY_LINE(lines)
+    if len(parts) == 3 and (rest := known.get(parts[0] + parts[2])):
+        return rest[0] | {_KEY: parts[1].decode()}, rest[1]
+    return None
 
 
 class Arrival(msgspec.Struct, gc=False):
@@ -70,7 +81,8 @@ class RequestReader:
         head, end, body = data.partition(b"\r\n\r\n")
         line, _, lines = head.partition(b"\r\n")
         plain = end and len(head) <= MAX_KNOWN_HEAD_BYTES and _PLAIN_LINE(line.decode("latin-1"))
-        if plain and (known := self._known.get(lines)) and known[1] == len(body):
+        known = plain and (self._known.get(lines) or with_key(self._known, lines))
+        if plain and known and known[1] == len(body):
             method, path, query = plain.groups("")
             request = Request(method, path, query, known[0], body, self._base_url)
             return self.arrivals.append(Arrival(request, len(data), STAYS_OPEN))
@@ -81,10 +93,16 @@ class RequestReader:
     def _learn(self, lines: bytes, request: Request) -> None:
         # An older parser lets a bare CR or LF end a line, and so may have ended the head sooner.
         is_regular = lines.count(b"\r") == lines.count(b"\n") == lines.count(b"\r\n")
-        if is_regular and "transfer-encoding" not in request.headers and not request.inflow:
+        headers = request.headers
+        if _KEY in headers:
+            parts, headers = _KEY_LINE(lines), headers.copy()
+            if len(parts) != 3 or headers.pop(_KEY) != parts[1].decode():
+                return
+            lines = parts[0] + parts[2]
+        if is_regular and "transfer-encoding" not in headers and not request.inflow:
             if len(self._known) >= MAX_KNOWN_HEADS:
                 self._known.clear()
-            self._known[lines] = request.headers, len(request.body)
+            self._known[lines] = headers, len(request.body)
 
     def _read(self, data: bytes) -> None:
         self.size += len(data)

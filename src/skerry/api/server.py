@@ -8,7 +8,7 @@ import ssl
 import time
 import uuid
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Sized
 from contextlib import aclosing, suppress
 from contextvars import Context
 from email.utils import formatdate
@@ -21,6 +21,7 @@ from skerry.api import compression
 from skerry.api.errors import HttpRefusal, fault_response
 from skerry.api.holdings import Holdings
 from skerry.api.messages import Request, Respond, Response
+from skerry.api.porter import Porter
 from skerry.api.request_reader import (
     CLOSES,
     MAX_PIPELINED,
@@ -28,6 +29,7 @@ from skerry.api.request_reader import (
     Arrival,
     KnownHeads,
     RequestReader,
+    with_key,
 )
 from skerry.api.streams import Inflow, Occupant, Outflow, Successor, Switch
 from skerry.api.unread_refusals import made_plain
@@ -106,6 +108,9 @@ class HttpServer:
         self._listener = Listener(address, self._welcome, self._most_unready)
         self.sockets = self._listener.sockets
 
+    def employ(self, porter: Porter) -> None:
+        self._connections.porter, self._connections.overrun = porter, porter.overrun
+
     def adopt(self, plain: socket.socket) -> None:
         """Serve a connection that another process has accepted."""
         if self._adopting.is_full:
@@ -172,6 +177,9 @@ class _Connections:
         self.holdings, self.project_of = Holdings(), project_of
         self.known_heads: KnownHeads = {}
         self.unread_time = UnreadTime()
+        # It is asked only while some lane is overrun.
+        self.porter: Porter | None = None
+        self.overrun: Sized = ()
         self.is_draining = False
         self.told_at = self.to_shed = 0.0
         self.active = self.counts_made = 0
@@ -297,6 +305,8 @@ class _Connection(asyncio.Protocol):
         is_answering = self._serving or self._sending
         if not (reader.size or is_answering):
             self._waiting_since = self._connections.loop.time()
+            if self._connections.overrun and self._is_turned_away(data):
+                return
         is_large = reader.size + len(data) > UNCOUNTED_BYTES
         reader.feed(data)
         if reader.inflow:
@@ -314,6 +324,20 @@ class _Connection(asyncio.Protocol):
             self._queue()
         if not is_answering:
             self._answer_next()
+
+    def _is_turned_away(self, data: bytes) -> bool:
+        """Only a read that is one whole request, with header lines that have been parsed before."""
+        connections = self._connections
+        head, end, body = data.partition(b"\r\n\r\n")
+        line, _, lines = head.partition(b"\r\n")
+        known = connections.known_heads.get(lines) or with_key(connections.known_heads, lines)
+        if not (end and known and known[1] == len(body) and self._is_writable):
+            return False
+        if connections.to_shed or connections.is_draining or not connections.porter:
+            return False
+        if reply := connections.porter.turn_away(line, known[0]):
+            self._transport.write(reply)
+        return reply is not None
 
     def _pace_upload(self, inflow: Inflow) -> None:
         inflow.on_demand, self._waiting_since = self._ask_for_more, self._connections.loop.time()

@@ -30,8 +30,8 @@ from skerry.net.slow_members import SLOW
 from skerry.net.topology import Identity, Topology, group_of
 from skerry.net.twins import Twins
 from skerry.runtime import Runtime
-from skerry.runtime.admission import Admission
 from skerry.runtime.charges import Ticket, ticket
+from skerry.runtime.door import Door
 from skerry.runtime.errands import Errand, errand
 from skerry.runtime.errors import (
     Elsewhere,
@@ -43,6 +43,7 @@ from skerry.runtime.errors import (
     SkerryError,
     Unavailable,
 )
+from skerry.runtime.lanes import CHANGE, LOOKUP, READ, URGENT, Kind
 from skerry.runtime.release import FORMAT, V0_8
 from skerry.runtime.workers import Workers
 
@@ -81,12 +82,12 @@ class Server:
         self._twins = Twins()
         # When a page for each site was last refused.
         self._full_at: dict[str, float] = {}
-        runtime.gauges["refused_share"] = lambda: runtime.strain.refused_share
         runtime.gauges["crowding"] = lambda: runtime.strain.crowding
         runtime.counts["pages_shed"] = 0  # An alert on its rate needs it from the start.
         now = runtime.clock.monotonic
         runtime.gauges["short_of_cpu"] = lambda: runtime.strain.trouble(now()) is not None
-        self.admission, self._paced = Admission(runtime), runtime.charges.paced
+        self.door, self._paced = Door(runtime), runtime.charges.paced
+        runtime.gauges["overrun_lanes"] = lambda: len(self.door.overrun)
         self._workers = Workers(lambda work: runtime.spawn(work, "serve calls"))
 
     def own_group(self, peer: Identity) -> bool:
@@ -276,22 +277,18 @@ class Server:
         handler, turn = self._handler(peer, name), ticket.get()
         if not (turn and (handler.method.may_shed or self._is_paced_stranger(peer, turn))):
             return await self._run(handler, peer, _request_in(body, handler.method))
-        window, call = self.runtime.strain.window, object()
-        window.unfinished[call] = turn.project_id
         try:
-            self.admission.enter(turn)
-            if turn.granted:
-                await turn.granted
+            if not self.door.gives_turn(turn):
+                await self.door.wait_for_turn(turn, _kind_of(handler.method, turn))
             return await self._run(handler, peer, _request_in(body, handler.method))
         except Overloaded as error:
-            self.admission.leave(turn, error)
+            self.door.leave(turn, error)
             is_behind = self.runtime.strain.is_behind(self.runtime.clock.monotonic())
             if is_behind and turn.project_id not in self._paced:
                 error.details.setdefault(SLOW, self.name)
             raise
         finally:
-            del window.unfinished[call]
-            self.admission.leave(turn)
+            self.door.leave(turn)
 
     def _is_paced_stranger(self, peer: Identity, turn: Ticket) -> bool:
         """Its entry site may have room to spare, and so never slow it."""
@@ -304,9 +301,7 @@ class Server:
         if not handler.allow(peer):
             raise Forbidden(f"The certificate of {peer.name} does not allow {name}.")
         # A relay may be a call's only way, and passing it on costs little more than refusing it.
-        strain = self.runtime.strain
-        is_short = strain.shed_share or len(strain.window.unfinished) >= strain.window.width
-        if is_short and handler.method.may_shed and name != RELAY.name:
+        if self.runtime.strain.shed_share and handler.method.may_shed and name != RELAY.name:
             self._shed_some(peer)
         return handler
 
@@ -314,13 +309,8 @@ class Server:
         """A member of this group has nobody else to ask, and a delete frees more than it costs."""
         if peer.role != "site" or self.own_group(peer):
             return
-        strain, turn = self.runtime.strain, ticket.get()
-        is_delete = turn is not None and turn.is_delete
-        # At a region a delete may end access, and a call for no one client may be confirming that.
-        is_exempt = self.identity.role == "region" and (is_delete or turn is None)
-        whose = turn.project_id if turn else ""
-        is_full = not is_exempt and strain.window.refuses(lambda: whose, is_delete)
-        if is_full or (not is_delete and self.runtime.random.random() < strain.shed_share):
+        is_urgent = (turn := ticket.get()) is not None and turn.is_delete
+        if not is_urgent and self.runtime.random.random() < self.runtime.strain.shed_share:
             self.runtime.counts["calls_shed"] += 1
             message = f"{self.name} is overloaded. Nothing was done. Try again shortly."
             raise Overloaded(message, **{SLOW: self.name})
@@ -341,6 +331,12 @@ class Server:
             return error.with_traceback(None)  # Which would keep its frames in a cycle.
         self.runtime.report_bug(error, method)
         return OutcomeUnknown(f"{self.name} failed while serving the request.")
+
+
+def _kind_of(method: Method[Any, Any], turn: Ticket) -> Kind:
+    if turn.is_delete:
+        return URGENT
+    return READ if method.is_page else LOOKUP if method.name == "store.read" else CHANGE
 
 
 def _request_in(body: Raw, method: Method[Request, Any]) -> Request:

@@ -21,10 +21,8 @@ def slow_member_in(error: SkerryError) -> str | None:
 
 
 def may_ask_elsewhere(error: SkerryError, runtime: Runtime) -> bool:
-    """A process that is refusing work itself adds to nobody else's."""
-    strain = runtime.strain
-    is_refusing = strain.refused_share or len(strain.window.unfinished) >= strain.window.width
-    return slow_member_in(error) is not None and not is_refusing
+    """A process that is short of CPU itself adds to nobody else's work."""
+    return slow_member_in(error) is not None and not runtime.strain.shed_share
 
 
 class SlowMembers:

@@ -234,6 +234,7 @@ def _serve_api(node: SiteNode, api: Api, log_level: str, caretaker: NodeCaretake
         return bool(seat and cast(WorkerProcess, seat.child).hand_over(client, https))
 
     server.handle, server.give_away = pool.handle, give_away
+    server.employ(node.api.porter)
     server.listen(api.listen)
 
 

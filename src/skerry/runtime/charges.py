@@ -48,8 +48,6 @@ class Ticket(msgspec.Struct, eq=False):
     project_id: str
     is_delete: bool
     since: float
-    # Set while it waits for its turn; then await it. It may fail with Overloaded.
-    granted: asyncio.Future[None] | None = None
     was_shed: bool = False
 
 

@@ -1,12 +1,12 @@
-"""Whether this process is short of CPU, and so how much of its clients' work it should refuse.
+"""Whether this process is short of CPU.
 
 Its queue is then in the kernel, where it cannot see it. But its timers wait in that queue too, so a
 *slow* process has late timers. One stall says nothing, so it goes by the median of several timers,
-which it sets often only while they are late. It then refuses a share of its work.
+which it sets often only while they are late. It then begins less at once (`door.py`), and in time
+sends a share of other sites' calls to the rest of its group.
 
 A *crowded* one spends much of its time waiting for a core, and little of it running. That only
-makes it more patient with others. One that is both, and has a queue, is *starved*. It also bounds
-the requests that it has begun (`window.py`, journal/design/refuse-only-for-a-queue.md).
+makes it more patient with others.
 """
 
 import asyncio
@@ -18,8 +18,6 @@ from collections.abc import Callable
 from itertools import count
 from typing import NamedTuple
 
-from skerry.runtime.window import Window
-
 LATE_S = 0.05
 LOOK_EVERY_S = 0.1
 SAMPLES, STALLS = 5, 3
@@ -30,8 +28,6 @@ MOST_SHED = 0.9
 # Until its timers' lateness beyond SHED_FROM_S adds up to this, a strain may be a burst, which is
 # served in full. So the slighter it is, the longer it may stand.
 STANDING_S = 2.0
-# Being gone around, or handing over, may be enough. So its own clients are refused only from here.
-REFUSING_S = 2 * STANDING_S
 # For this long after a stall, a process may still be working off what gathered in it.
 BEHIND_FOR_S = 10.0
 
@@ -40,10 +36,6 @@ FAIR_WAIT = 10
 # A share of its time that it waits beyond that.
 CROWDED = 0.1
 CROWDING_MEMORY_S = 2.0
-# With work for more than this share of its time, it has no room for more, though it is on time.
-SATURATED = 0.8
-# One look without crowding may be a lull. Below this, it shows that the shortage is over.
-HAS_CORES_AGAIN = 0.5
 # Stops that keep in step with its sleeps would never show, so now and then it wakes in between.
 LOOK_BETWEEN_EVERY, LOOK_BETWEEN_AFTER_S = 4, 0.55
 SCHEDULERS_TOTALS = "/proc/thread-self/schedstat"
@@ -60,9 +52,10 @@ class CoreTime(NamedTuple):
 class Strain:
     def __init__(self, core_time: Callable[[], CoreTime] = CoreTime) -> None:
         self.late_s = self.crowding = self._excess_s = 0.0
-        # Of other nodes' calls for their clients, and of its own clients' new work.
-        self.shed_share = self.refused_share = 0.0
-        self.window = Window()
+        # Of other sites' calls for their clients.
+        self.shed_share = 0.0
+        # It is told each new `late_s`.
+        self.on_change: Callable[[float], None] = lambda _: None
         self._samples = deque([0.0] * SAMPLES, maxlen=SAMPLES)
         # When each of the latest late timers was due, and how late it was.
         self._stalls: deque[tuple[float, float]] = deque(maxlen=STALLS)
@@ -81,9 +74,7 @@ class Strain:
     def trouble(self, now: float) -> str | None:
         """In an operator's words, if it is short of CPU."""
         if self.shed_share:
-            return f"It is short of CPU, and refuses {self.shed_share:.0%} of new work."
-        if not self.window.is_open:
-            return f"It is short of CPU, and takes on {self.window.width:.0f} requests at a time."
+            return f"It is short of CPU, and runs {self.late_s:.1f} s late."
         # One that runs well between long stops refuses nothing.
         if len(self._stalls) == STALLS:
             usual_s = sorted(late_s for _, late_s in self._stalls)[STALLS // 2]
@@ -98,7 +89,7 @@ class Strain:
         while (left_s := ends_at - now()) > 0:
             is_watchful = looks_between or self.was_late_lately
             nap_s = min(left_s, LOOK_BETWEEN_AFTER_S) if is_watchful else left_s
-            nap_s = LOOK_EVERY_S if any(self._samples) or not self.window.is_open else nap_s
+            nap_s = LOOK_EVERY_S if any(self._samples) else nap_s
             due = now() + nap_s
             await asyncio.sleep(nap_s)
             late_s = now() - due
@@ -113,14 +104,15 @@ class Strain:
 
     def _note_lateness(self, late_s: float) -> None:
         self._samples.append(late_s)
-        self.late_s = sorted(self._samples)[SAMPLES // 2]
+        if (median_s := sorted(self._samples)[SAMPLES // 2]) != self.late_s:
+            self.late_s = median_s
+            self.on_change(median_s)
         if self.late_s > SHED_FROM_S:
             self._excess_s += max(late_s - SHED_FROM_S, 0.0)
         elif max(self._samples) <= SHED_FROM_S:
             self._excess_s = 0.0
         share = MOST_SHED * _how_far(self.late_s, SHED_FROM_S, SHED_MOST_AT_S)
         self.shed_share = share if self._excess_s > STANDING_S else 0.0
-        self.refused_share = share if self._excess_s > REFUSING_S else 0.0
 
     def _note_crowding(self, now: float) -> None:
         before, self._looked = self._looked, (now, total := self._core_time())
@@ -128,20 +120,6 @@ class Strain:
             ran_s, waited_s = total.ran_s - before[1].ran_s, total.waited_s - before[1].waited_s
             latest = _how_far(waited_s - FAIR_WAIT * ran_s, 0.0, span_s)
             self.crowding += (latest - self.crowding) * -math.expm1(-span_s / CROWDING_MEMORY_S)
-            self._fit_window(span_s, latest > CROWDED, ran_s + waited_s > SATURATED * span_s)
-
-    def _fit_window(self, span_s: float, is_crowded: bool, is_saturated: bool) -> None:
-        window, excess_s = self.window, self._samples[-1] - SHED_FROM_S
-        window.age(span_s)
-        if is_crowded and excess_s > 0:
-            # One stall says nothing.
-            if self._samples[-2] > SHED_FROM_S and self.crowding > CROWDED:
-                window.close_on_a_queue()
-            window.narrow(excess_s)
-        elif not is_crowded and self.crowding < HAS_CORES_AGAIN:
-            window.widen(2)
-        elif not (is_crowded and is_saturated):
-            window.widen()
 
 
 def _how_far(value: float, start: float, end: float) -> float:

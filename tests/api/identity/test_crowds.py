@@ -3,7 +3,7 @@
 from collections import Counter
 
 from simulation.fleet.fleet import PASSWORD
-from skerry.runtime import admission
+from skerry.runtime import door
 
 IMAGES = "/image/v2/images"
 
@@ -36,7 +36,7 @@ def test_edits_that_cannot_begin_in_time_get_429_and_do_nothing(make_fleet):
 
 def test_a_repeated_login_does_not_queue_behind_another_users(fleet, monkeypatch):
     fleet.new_tenant("stormy")
-    monkeypatch.setattr(admission, "MAX_WAITING", 20)
+    monkeypatch.setattr(door, "MAX_WAITING", 20)
     client = fleet.anonymous
     storm = [client.begin_login("stormy", PASSWORD, "stormy") for _ in range(100)]
     storm += [client.begin_login("demo", "a guess", "demo") for _ in range(100)]

@@ -10,7 +10,7 @@ from simulation.fleet.fleet import PASSWORD
 from skerry.listing.endpoint import reuse
 from skerry.net.rpc import Rpc
 from skerry.node.workers.relay import RelayedRpc
-from skerry.runtime import admission
+from skerry.runtime import door
 from tests.monitoring.test_audit import search
 from tests.monitoring.test_metrics import scrape
 from tests.quota.test_timing import timed_launch
@@ -159,10 +159,10 @@ def test_a_tenant_gains_no_turns_at_the_leader_by_using_every_worker(fleet, monk
     calls = [
         fleet.tenant.through(process).begin("PUT", path, body)
         for process in processes_of(fleet, node)
-        for _ in range(admission.MAX_TURNS_A_PROJECT)
+        for _ in range(door.MAX_TURNS_A_PROJECT)
     ]
     assert {call.result().status for call in calls} == {200}
-    assert writing["most"] == admission.MAX_TURNS_A_PROJECT
+    assert writing["most"] == door.MAX_TURNS_A_PROJECT
 
 
 def test_a_worker_has_its_own_way_for_all_that_the_api_asks_of_the_network():

@@ -9,6 +9,7 @@ from simulation.fleet.workers import MOST_WORKERS
 from skerry.node.workers.pool import QUIET_FOR_S, REQUESTS_A_LOOK, SPARE_FOR_S
 from skerry.node.workers.worker import Worker
 from skerry.runtime.charges import Ticket
+from skerry.runtime.lanes import CHANGE
 
 NODE = "site-001/node-1"
 
@@ -107,18 +108,18 @@ def test_a_node_that_many_clients_fill_at_once_starts_all_its_workers_at_once(fl
 
 def test_what_waits_for_workers_is_a_burst_for_as_long_as_they_take_to_start(fleet, monkeypatch):
     node, start = fleet[NODE], Worker.start
-    admission = node.program.homes.rpc.admission
+    door = node.program.homes.rpc.door
 
     async def start_slowly(*arguments):
         await asyncio.sleep(9)
         await start(*arguments)
 
     async def queue_for_two_seconds():
-        admission.mark = lambda _: asyncio.sleep(0.1)
-        turns = [Ticket(name, False, node.runtime.clock.monotonic()) for name in "abcd" * 225]
-        for turn in turns:
-            admission.enter(turn)
-        await asyncio.gather(*(t.granted for t in turns if t.granted), return_exceptions=True)
+        door.mark = lambda _: asyncio.sleep(0.1)
+        for name in "abcd" * 450:
+            door.wait(Ticket(name, False, node.runtime.clock.monotonic()), CHANGE, lambda _: None)
+            await asyncio.sleep(0.001)
+        await asyncio.sleep(0.2)
         return node.runtime.counts["requests_shed"]
 
     monkeypatch.setattr(Worker, "start", start_slowly)

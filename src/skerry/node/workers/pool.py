@@ -20,7 +20,7 @@ from skerry.node.wiring import SiteNode
 from skerry.node.workers import messages
 from skerry.node.workers.herald import Herald
 from skerry.node.workers.seat import Child, Seat, condition_of
-from skerry.node.workers.worker import WORKERS_PATHS, Door
+from skerry.node.workers.worker import WORKERS_PATHS, Clients
 from skerry.runtime.charges import ROOM_SHARED
 from skerry.runtime.commons import DESKS, Commons
 from skerry.runtime.workers import Workers
@@ -71,10 +71,10 @@ class Spawner(Protocol):
 
 
 class Pool:
-    def __init__(self, node: SiteNode, spawner: Spawner, door: Door) -> None:
+    def __init__(self, node: SiteNode, spawner: Spawner, clients: Clients) -> None:
         self.seats: list[Seat] = []
         self.wanted, self.posting_waits_per_s = 0, POSTING_WAITS_PER_S
-        self._node, self._spawner, self._door = node, spawner, door
+        self._node, self._spawner, self._clients = node, spawner, clients
         self._runtime = runtime = node.homes.runtime
         self._now, self._handle = runtime.clock.monotonic, node.api.handle
         assert isinstance(node.homes.replica, Replica)
@@ -136,7 +136,7 @@ class Pool:
         now, cpu_s, self._requests = self._now(), self._spawner.cpu_s(), 0
         if (span_s := now - self._glanced[0]) >= SURGE_S:
             share, self._glanced = (cpu_s - self._glanced[1]) / span_s, (now, cpu_s)
-            connections = self._door.count_active()
+            connections = self._clients.count_active()
             is_alone = not any(seat.is_ready for seat in self.seats)
             if is_alone and share > SURGE_SHARE and connections >= SURGE_CONNECTIONS:
                 self._call_for(connections // CONNECTIONS_A_WORKER)
@@ -150,7 +150,7 @@ class Pool:
         before = self.wanted
         self.want(max(count, before))
         if self.wanted and not before:
-            self._node.homes.rpc.admission.expect_relief()
+            self._node.homes.rpc.door.expect_relief()
 
     async def _review_while_needed(self) -> None:
         tuned_at = self._now()
@@ -163,7 +163,7 @@ class Pool:
             await self._staff()
             # On a crowded machine, the first take several times as long as usual to start.
             if self.seats and not (self._pause_s or any(seat.is_ready for seat in self.seats)):
-                self._node.homes.rpc.admission.expect_relief()
+                self._node.homes.rpc.door.expect_relief()
             is_very_busy = sum(seat.waits_per_s for seat in serving) >= self.posting_waits_per_s
             self._post(is_very_busy)
             self._share_projects(is_very_busy)
@@ -171,7 +171,7 @@ class Pool:
                 tuned_at = self._now()
                 self._runtime.spawn(self._tune(), "use huge pages")
             await asyncio.sleep(REVIEW_EVERY_S)
-        self._door.shed(0)
+        self._clients.shed(0)
         self._post(False)
         self._sharing.close()
         self._is_reviewing, self._herald = False, None
@@ -201,7 +201,7 @@ class Pool:
 
     def _relieve(self) -> None:
         is_relieved = any(seat.takes_clients and seat.silent_reviews <= 1 for seat in self.seats)
-        self._door.shed(math.inf if is_relieved else 0)
+        self._clients.shed(math.inf if is_relieved else 0)
 
     def _spread(self, serving: list[Seat]) -> None:
         """A client that is told "Connection: close" comes back, and `choose` places it anew."""

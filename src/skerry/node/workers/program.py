@@ -72,6 +72,7 @@ async def _serve(
 
     def before_serving(node: str) -> None:
         log_as(f"{node}/worker-{os.getpid()}", log_level)
+        server.employ(worker.api.porter)
         gc.freeze()
         gc.enable()
         start_sampling(runtime.charges)

@@ -19,8 +19,8 @@ from skerry.node.workers.line import Line, encode
 from skerry.node.workers.messages import Answer
 from skerry.node.workers.replica import BorrowedReplica
 from skerry.runtime import Clock, Runtime
-from skerry.runtime.admission import Admission
 from skerry.runtime.charges import ticket
+from skerry.runtime.door import Door
 from skerry.runtime.errands import errand
 from skerry.runtime.errors import OutcomeUnknown, SkerryError, Unavailable
 from skerry.runtime.timing import spent
@@ -104,7 +104,7 @@ class RelayedRpc(Rpc):
     ) -> None:
         self.runtime, self.identity, self.topology = runtime, identity, topology
         self.name, self.site, self.group = identity.name, identity.site, group_of(identity.name)
-        self._ask, self.admission = questions.ask, Admission(runtime)
+        self._ask, self.door = questions.ask, Door(runtime)
 
     serve = serve_promptly = receive = on_disconnect = _leave_to_the_node
 

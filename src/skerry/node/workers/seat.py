@@ -23,6 +23,7 @@ from skerry.runtime.errors import (
     SkerryError,
     Unavailable,
 )
+from skerry.runtime.lanes import CHANGE, READ, URGENT
 from skerry.runtime.timing import Spent, spent
 from skerry.runtime.workers import Workers
 from skerry.store.lending import Lender, Place
@@ -61,7 +62,7 @@ class Seat:
         self.desk: int | None = None
         self._node, self._runtime = node, homes.runtime
         self._now, self._lender, self._place = homes.runtime.clock.monotonic, lender, Place()
-        self._admission, self._paced = homes.rpc.admission, homes.runtime.charges.paced
+        self._door, self._paced = homes.rpc.door, homes.runtime.charges.paced
         self._tasks, self._on_note, self._on_end = tasks, on_note, on_end
         self._reported_at, self._unshared_cpu_s = self._now(), 0.0
         self._roll_call = 0
@@ -136,11 +137,12 @@ class Seat:
         ticket.set(turn := asked.payer and Ticket(*asked.payer, self._now()))
         spent.set(times := Spent())
         try:
+            is_write = isinstance(asked, messages.Write)
             # All processes' requests queue as one, or a tenant would gain a share with each worker.
-            if turn and (isinstance(asked, messages.Write) or turn.project_id in self._paced):
-                self._admission.enter(turn)
-                if turn.granted:
-                    await turn.granted
+            is_queued = turn and (is_write or turn.project_id in self._paced)
+            if turn and is_queued and not self._door.gives_turn(turn):
+                kind = URGENT if turn.is_delete else CHANGE if is_write else READ
+                await self._door.wait_for_turn(turn, kind)
             answer = messages.Answer(asked.number, await self._do(asked))
         except SkerryError as error:
             answer = messages.Answer(asked.number, b"", PackedError.of(error.with_traceback(None)))
@@ -149,7 +151,7 @@ class Seat:
             unknown = OutcomeUnknown("The node failed while serving the request.")
             answer = messages.Answer(asked.number, b"", PackedError.of(unknown))
         if turn:
-            self._admission.leave(turn, answer.failure.unpack() if answer.failure else None)
+            self._door.leave(turn, answer.failure.unpack() if answer.failure else None)
         answer.parked_s, answer.commit_s = times.parked_s, times.commit_s
         self.line.send(answer)
 

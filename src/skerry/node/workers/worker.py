@@ -54,7 +54,7 @@ _decode = msgspec.msgpack.Decoder(list[messages.ToWorker]).decode
 _encode_json = msgspec.json.Encoder().encode
 
 
-class Door(Protocol):
+class Clients(Protocol):
     """A process's connections with clients."""
 
     def count_active(self) -> int: ...
@@ -83,7 +83,7 @@ class Worker:
         self._replica = BorrowedReplica(runtime, line, runtime.commons.board, self._note)
         self._questions = Questions(runtime.clock, line)
         self._welcome: asyncio.Future[messages.Welcome] = asyncio.get_running_loop().create_future()
-        self._door: Door | None = None
+        self._clients: Clients | None = None
         self._referrals: Referrals | None = None
         self._early: list[messages.ToWorker] = []
         self._passed_on: dict[int, tuple[float, Request, Respond]] = {}
@@ -94,7 +94,7 @@ class Worker:
         pipe.start(self._receive, end)
         runtime.spawn(self._keep_in_touch(), "keep in touch with the node")
 
-    async def start(self, door: Door, before_serving: Callable[[str], None]) -> None:
+    async def start(self, clients: Clients, before_serving: Callable[[str], None]) -> None:
         """Copy the replica, and tell the node to send clients. The callback is given its name."""
         welcome, loaded = await self._welcome, asyncio.get_running_loop().create_future()
         self._replica.after_level(partial(settle, loaded), LOAD_TIMEOUT_S)
@@ -109,11 +109,11 @@ class Worker:
         self.api.after_level = self._replica.after_level
         self.services.listing.forwarded.on_added = self._share_note
         self.services.monitoring.trail.hand_on = self._share_entry
-        rpc.admission.expect_relief()
+        rpc.door.expect_relief()
         before_serving(welcome.identity.name)
-        self._door = door
+        self._clients = clients
         for message in self._early:
-            self._obey(message, door)
+            self._obey(message, clients)
         self._early.clear()
         self._report()
 
@@ -122,9 +122,9 @@ class Worker:
 
     def leave(self, is_hurried: bool = True, spares_transfers: bool = False) -> None:
         async def drain_and_end() -> None:
-            if self._door:
+            if self._clients:
                 self._report()
-                await self._door.drain(is_hurried, spares_transfers)
+                await self._clients.drain(is_hurried, spares_transfers)
                 self._report()
             self._replica.after_heard(lambda _: self._end(), GRACE_S)
 
@@ -213,14 +213,14 @@ class Worker:
                     self._questions.take(message)
                 elif isinstance(message, messages.Welcome):
                     self._welcome.set_result(message)
-                elif self._door:
-                    self._obey(message, self._door)
+                elif self._clients:
+                    self._obey(message, self._clients)
                 else:
                     self._early.append(message)
         except Exception as error:
             self._runtime.crash(error)
 
-    def _obey(self, message: messages.ToWorker, door: Door) -> None:
+    def _obey(self, message: messages.ToWorker, clients: Clients) -> None:
         match message:
             case messages.Handled(number, response, made_at):
                 if waiting := self._passed_on.pop(number, None):
@@ -242,7 +242,7 @@ class Worker:
                 self._roll_call = number
                 self._report()
             case messages.Shed(connections):
-                door.shed(connections)
+                clients.shed(connections)
             case messages.Leave():
                 # A node that is stopping kills it soon after.
                 self.leave(message.is_hurried, spares_transfers=True)
@@ -262,11 +262,15 @@ class Worker:
             self._report()
 
     def _report(self) -> None:
-        if door := self._door:
+        if clients := self._clients:
             cpu_s, before_s = self._cpu_s(), self._reported_cpu_s
             self._reported_cpu_s = cpu_s
             counted = self.services.monitoring.meter.take(cpu_s - before_s)
-            active, is_leaving, board = door.count_active(), bool(self._leaves), self._replica.board
+            active, is_leaving, board = (
+                clients.count_active(),
+                bool(self._leaves),
+                self._replica.board,
+            )
             waits, board.waits = board.waits, 0
             self._line.send(messages.Report(counted, active, waits, is_leaving, self._roll_call))
 

@@ -4,14 +4,17 @@ from typing import NamedTuple
 import pytest
 
 from skerry.net.topology import Identity
-from skerry.runtime import admission as limits
 from skerry.runtime import charges
-from skerry.runtime.admission import Admission
+from skerry.runtime import door as limits
 from skerry.runtime.charges import Ticket
+from skerry.runtime.door import Door
 from skerry.runtime.errors import Overloaded, Unavailable
+from skerry.runtime.lanes import CHANGE, POLL, URGENT
 
 WORK_S = 0.001
 HEAVY = 30
+QUICK_S, STANDING_S = 0.15, 1.0
+KINDS = {"delete": URGENT, "poll": POLL}
 
 
 class Fate(NamedTuple):
@@ -27,8 +30,8 @@ class Site:
     def __init__(self, world):
         self.world, self.free_at, self.longest_queue_s, self.leaderless_until = world, 0.0, 0.0, 0.0
         self.process = world.add(Identity("operator", "", "node")).start()
-        self.admission = Admission(self.process.runtime)
-        self.admission.mark, self.charges = self.mark, self.process.runtime.charges
+        self.door = Door(self.process.runtime)
+        self.door.mark, self.charges = self.mark, self.process.runtime.charges
 
     def serve(self, requests):
         """Each is (seconds from now, project, kind), and perhaps how long it then lay unread."""
@@ -44,9 +47,8 @@ class Site:
         since = self.process.runtime.clock.monotonic() - unread_s
         turn = Ticket(project_id, kind == "delete", since)
         try:
-            self.admission.enter(turn)
-            if turn.granted:
-                await turn.granted
+            if not self.door.gives_turn(turn):
+                await self.door.wait_for_turn(turn, KINDS.get(kind, CHANGE))
         except Overloaded:
             return Fate(kind, delay_s, self.world.now - sent, False)
         if kind == "far":
@@ -54,7 +56,7 @@ class Site:
         else:
             await self.work(cost_s := WORK_S * (HEAVY if kind == "heavy" else 1))
             self.charges.charge(turn, cost_s)
-        self.admission.leave(turn)
+        self.door.leave(turn)
         return Fate(kind, delay_s, self.world.now - sent, True)
 
     async def work(self, cost_s):
@@ -79,14 +81,14 @@ def test_at_twice_its_capacity_a_site_stays_busy_and_refuses_the_rest_quickly(wo
     fates = site.serve(steady(2000, 3, "launch", "abcdefghij"))
     settled = [fate for fate in fates if fate.sent >= 2]
     assert sum(fate.is_served for fate in settled) > 0.95 / WORK_S
-    assert max(fate.took_s for fate in settled) < 3 * limits.SHORT_WAIT_S
+    assert max(fate.took_s for fate in settled) < QUICK_S
     assert site.longest_queue_s <= (limits.MAX_TURNS + 1) * WORK_S
 
 
 def test_a_moment_with_no_queue_does_not_end_an_overload(world):
     load = [request for request in steady(2000, 3, "launch", "abcd") if not 1.5 < request[0] < 1.7]
     fates = Site(world).serve(load)
-    assert max(fate.took_s for fate in fates if fate.sent > 1.7) < 3 * limits.SHORT_WAIT_S
+    assert max(fate.took_s for fate in fates if fate.sent > 1.7) < QUICK_S
 
 
 def test_a_flood_is_shed_and_hardly_delays_another_project(world):
@@ -94,7 +96,7 @@ def test_a_flood_is_shed_and_hardly_delays_another_project(world):
     others = [fate for fate in fates if fate.kind == "launch"]
     assert all(fate.is_served for fate in others)
     assert not all(fate.is_served for fate in fates)
-    worst_s = max(fate.took_s for fate in others if fate.sent > 1.1 * limits.STANDING_S)
+    worst_s = max(fate.took_s for fate in others if fate.sent > 1.1 * STANDING_S)
     assert worst_s <= 3 * WORK_S + 1e-6
 
 
@@ -109,7 +111,7 @@ def test_a_flood_whose_clients_ask_again_at_once_is_refused_at_a_bounded_rate(wo
         await asyncio.gather(*(client() for _ in range(1000)))
 
     site.process.run(everyone())
-    assert 0 < sum(not fate.is_served for fate in fates) < 4 * limits.EARLY_REFUSALS_A_SECOND
+    assert 0 < sum(not fate.is_served for fate in fates) < 4 * limits.REFUSALS_A_SECOND
 
 
 def test_dear_refusals_of_a_flood_do_not_get_a_modest_project_paced(world):
@@ -140,15 +142,13 @@ def test_a_project_gets_all_its_turns_back_once_its_requests_are_light_again(wor
     site.serve(steady(40, 2, "heavy"))
     assert "one" in site.charges.paced
     site.serve(steady(100, 2, "launch"))
-    turns = site.process.run(entered(site.admission, limits.MAX_TURNS_A_PROJECT))
-    assert not any(turn.granted for turn in turns)
+    turns = site.process.run(entered(site.door, limits.MAX_TURNS_A_PROJECT))
+    assert len(turns) == limits.MAX_TURNS_A_PROJECT
 
 
-async def entered(admission, count):
+async def entered(door, count):
     turns = [Ticket("one", False, 0.0) for _ in range(count)]
-    for turn in turns:
-        admission.enter(turn)
-    return turns
+    return [turn for turn in turns if door.gives_turn(turn)]
 
 
 @pytest.mark.parametrize(("per_s", "others_per_s"), [(600, 50), (900, 0), (300, 600)])
@@ -167,7 +167,7 @@ def test_a_flood_gets_the_room_that_others_leave(world, others_per_s, least_per_
     assert all(fate.is_served for fate in fates if fate.kind == "other")
     settled = [fate for fate in fates if fate.kind == "flood" and 2 <= fate.sent < 3]
     assert sum(fate.is_served for fate in settled) > least_per_s
-    assert max(fate.took_s for fate in settled) < 3 * limits.SHORT_WAIT_S
+    assert max(fate.took_s for fate in settled) < QUICK_S
 
 
 def test_a_burst_beside_another_projects_flood_is_served_in_full(world):
@@ -177,10 +177,10 @@ def test_a_burst_beside_another_projects_flood_is_served_in_full(world):
 
 def test_a_project_that_floods_further_on_keeps_few_turns_for_a_while(world):
     site = Site(world)
-    first, second = site.process.run(entered(site.admission, 2))
-    site.process.call(site.admission.leave, first, Overloaded("Everybody is refused."))
+    first, second = site.process.run(entered(site.door, 2))
+    site.process.call(site.door.leave, first, Overloaded("Everybody is refused."))
     assert all(fate.is_served for fate in site.serve([(0, "one", "far")] * 100))
-    site.process.call(site.admission.leave, second, Overloaded("Slow down.", is_flood=True))
+    site.process.call(site.door.leave, second, Overloaded("Slow down.", is_flood=True))
     fates = site.serve([(0, "one", "far")] * 20 + [(1, "other", "far")] * 100)
     assert sum(fate.is_served for fate in fates[:20]) == limits.MAX_TURNS_REINED
     assert all(fate.is_served and fate.took_s < 5.5 for fate in fates[20:])
@@ -198,6 +198,25 @@ def test_work_under_a_ticket_that_is_long_over_is_nobodys(world):
 
 def test_an_overloaded_site_sheds_launches_and_not_the_deletes_that_make_room(world):
     fates = Site(world).serve(steady(1500, 2, "launch") + steady(500, 2, "delete"))
+    assert {fate.kind for fate in fates if not fate.is_served} == {"launch"}
+
+
+def test_a_project_that_overruns_the_site_has_none_of_its_polls_refused(world):
+    fates = Site(world).serve(steady(3000, 4, "launch") + steady(300, 4, "poll"))
+    assert {fate.kind for fate in fates if not fate.is_served} == {"launch"}
+    assert max(fate.took_s for fate in fates if fate.kind == "poll") < QUICK_S
+
+
+def test_a_thousand_modest_projects_that_together_overload_the_site_are_refused_quickly(world):
+    fates = Site(world).serve(steady(2000, 4, "launch", [f"p{n}" for n in range(1000)]))
+    settled = [fate for fate in fates if 2 <= fate.sent < 3]
+    assert sum(fate.is_served for fate in settled) > 0.95 / WORK_S
+    assert max(fate.took_s for fate in settled) < 2 * limits.UNSERVED_S
+
+
+def test_nothing_is_refused_half_a_second_after_an_overload(world):
+    later = [(3.5 + delay_s, "a", "later") for delay_s in (0, 0.1) for _ in range(100)]
+    fates = Site(world).serve(steady(3000, 3, "launch", "abcd") + later)
     assert {fate.kind for fate in fates if not fate.is_served} == {"launch"}
 
 
@@ -234,7 +253,7 @@ def test_an_overload_that_follows_an_election_is_still_refused_quickly(world):
     site = Site(world)
     site.leaderless_until = world.now + 0.4
     fates = site.serve(steady(2000, 5, "launch", "abcdefghij"))
-    assert max(fate.took_s for fate in fates if fate.sent >= 3) < 3 * limits.SHORT_WAIT_S
+    assert max(fate.took_s for fate in fates if fate.sent >= 3) < QUICK_S
 
 
 def elect(world, site, election_s):
@@ -290,5 +309,5 @@ def test_a_short_queue_outlasts_a_slow_spell(world, behind_s):
 def test_a_slight_overload_is_still_refused_quickly_in_the_end(world):
     fates = Site(world).serve(steady(1040, 6, "launch", "abcdefghij"))
     first = min(fate.sent + fate.took_s for fate in fates if not fate.is_served)
-    assert first < 2 * limits.STANDING_S + limits.MAX_WAIT_S
-    assert max(fate.took_s for fate in fates) < 5 * limits.SHORT_WAIT_S
+    assert first < 2 * STANDING_S + CHANGE.longest_wait_s
+    assert max(fate.took_s for fate in fates) < 0.25
