@@ -99,7 +99,7 @@ def test_a_launch_makes_no_other_host_work_out_its_other_projects(
     site.world.run_for(0.1)
     worked.clear()  # The poll may be this replica's first.
     launch(neutron, 1)
-    assert waiting.result() is None and worked == {neutron.client.project_id}
+    assert waiting.result() is None and not worked
 
 
 def test_hosts_get_their_tunnels_and_routers_and_give_their_outlets_back(site, neutron, stranger):

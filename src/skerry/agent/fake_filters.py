@@ -7,9 +7,7 @@ what it would cost real ones, and a plain load pays nothing for that.
 import asyncio
 from contextlib import suppress
 
-from skerry.compute.agents.protocol import HOLD_S
-from skerry.compute.filters import FILTERS, FilterPoll
-from skerry.compute.filters.feed import CALL_TIMEOUT_S, LEAST_GAP_S
+from skerry.compute.filters.protocol import LEAST_GAP_S, HeldFilters
 from skerry.models.hosts import Guest
 from skerry.net.rpc import Rpc
 from skerry.runtime.errors import SkerryError
@@ -25,10 +23,8 @@ class FakeFilters:
             self._rpc.runtime.spawn(self._follow(host), "follow filters")
 
     async def _follow(self, host: str) -> None:
-        rpc, digest = self._rpc, b""
+        held, hosts = HeldFilters(), frozenset([host])
         while True:
             with suppress(SkerryError):
-                poll = FilterPoll(frozenset([host]), digest, asks_for_ways=True)
-                if news := await rpc.call_group(rpc.site, FILTERS, poll, HOLD_S + CALL_TIMEOUT_S):
-                    digest = news.digest
+                await held.renew(self._rpc, hosts, {})
             await asyncio.sleep(LEAST_GAP_S)

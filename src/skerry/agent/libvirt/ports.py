@@ -11,10 +11,9 @@ from skerry.agent.driver import GuestFailure
 from skerry.agent.guard.protocol import Order, Outcome, await_wants, enforce, wants_socket
 from skerry.agent.libvirt.domains import StoredPorts
 from skerry.agent.libvirt.settings import LibvirtSettings
-from skerry.compute.agents.protocol import HOLD_S, MAX_ERROR_LENGTH
+from skerry.compute.agents.protocol import MAX_ERROR_LENGTH
 from skerry.compute.far_ports.protocol import WANT, Wants
-from skerry.compute.filters import FILTERS, FilterNews, FilterPoll
-from skerry.compute.filters.feed import CALL_TIMEOUT_S, LEAST_GAP_S
+from skerry.compute.filters.protocol import CALL_TIMEOUT_S, LEAST_GAP_S, FilterNews, HeldFilters
 from skerry.models.filters import server_of
 from skerry.models.hosts import Guest, GuestOptions
 from skerry.net.rpc import Rpc
@@ -114,14 +113,13 @@ class Ports:
         return {server_id: ports for server_id, ports in found.items() if server_id not in waiting}
 
     async def _follow(self, rpc: Rpc, hosts: frozenset[str]) -> None:
+        held = HeldFilters()
         while True:
-            digest, gap_s = self._news.digest if self._news else b"", LEAST_GAP_S
-            asks = wants_socket(self._settings.guard).exists()
-            poll = FilterPoll(hosts, digest, self.outlets, asks_for_ways=asks)
+            asks, gap_s = wants_socket(self._settings.guard).exists(), LEAST_GAP_S
             try:
                 asked_at = self._runtime.clock.monotonic()
-                news = await rpc.call_group(rpc.site, FILTERS, poll, HOLD_S + CALL_TIMEOUT_S)
-                self._news, self._heard_at = news or self._news, asked_at
+                await held.renew(rpc, hosts, self.outlets, asks)
+                self._news, self._heard_at = held.news or self._news, asked_at
             except SkerryError as error:
                 log.debug("cannot follow the site's filters: %s", error)
                 gap_s = RETRY_S

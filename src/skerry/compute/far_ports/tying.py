@@ -14,7 +14,7 @@ from skerry.compute.agents.sessions import is_agent_of, require_hosts
 from skerry.compute.far_ports import protocol, ties
 from skerry.compute.far_ports.protocol import Offer, Wants
 from skerry.compute.far_ports.publisher import Publisher
-from skerry.compute.filters.feed import WANT_ALL
+from skerry.compute.filters.protocol import WANT_ALL
 from skerry.compute.site.settings import require_all_known
 from skerry.mapper import Homes, Reader, Transaction, replace
 from skerry.models.far_ports import EVERY_HOST, FarPage, FarSite, Tie, check_ports, ports_in

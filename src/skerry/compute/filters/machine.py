@@ -39,14 +39,6 @@ class Part(NamedTuple):
     wanted_outlets: set[str]
 
 
-def all_of(parts: Iterable[Part]) -> Filters:
-    found = Filters()
-    for part in parts:
-        for name in Filters.__struct_fields__:
-            getattr(found, name).update(getattr(part.filters, name))
-    return found
-
-
 class MachineFilters:
     def __init__(
         self,
@@ -63,7 +55,7 @@ class MachineFilters:
 
     def part(self, project: ProjectFilters, wirings: list[Wiring], earlier: Part | None) -> Part:
         unread = self._unread(project)
-        basis = project, wirings, unread, self.outlets, self._site_network, self._ends
+        basis = project.shared, wirings, unread, self.outlets, self._site_network, self._ends
         if earlier and earlier.basis == basis:
             return earlier
         found, digest, wanted = Filters(), hashlib.sha256(), set[str]()
@@ -91,8 +83,8 @@ class MachineFilters:
         digest.update(msgspec.msgpack.encode((found.ports, found.networks, found.routers)))
         return Part(basis, found, digest.digest(), wanted)
 
-    def wanted_outlets(self, parts: Iterable[Part]) -> set[str]:
-        host = self._reader.get(Host, self._hosts[0])
+    def wanted_outlets(self, reader: Reader, parts: Iterable[Part]) -> set[str]:
+        host = reader.get(Host, self._hosts[0])
         shared = {SHARED_OUTLET} if host and host.real_guests else set[str]()
         return shared.union(*(part.wanted_outlets for part in parts))
 

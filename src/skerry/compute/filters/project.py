@@ -89,6 +89,19 @@ class ProjectFilters:
         self._remote = {rule.remote_group for listed in self._rules.values() for rule in listed}
         self._groups: dict[str, tuple[SecurityGroup, bytes]] = {}
         self._domains: dict[str, int] = {}
+        self.is_unsure = bool(unknown_groups)
+        routed = {key for key in self.hosts_on if self.plan.router_of(key)}
+        # All that a host's part takes from it, beside that host's own servers.
+        self.shared: object = (
+            (plan, unknown_groups, self._block, self._has_far_members, self._blocks),
+            (dict(self._far), self._sites, self._tied, self.unread_sites, dict(self.hosts_on)),
+            [p for p in self._ports if p.network_id in routed or self._remote & set(p.groups)],
+        )
+
+    def follow(self, earlier: "ProjectFilters") -> None:
+        """So that parts can see at once that they still hold."""
+        if self.shared == earlier.shared:
+            self.shared = earlier.shared
 
     def knows(self, wiring: Wiring) -> bool:
         return self._has_plan or all(port.is_on_site_network for port in wiring.ports.values())
