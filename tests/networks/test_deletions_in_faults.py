@@ -5,7 +5,7 @@ import pytest
 from simulation.fleet.client import COMPUTE
 from skerry.directory.placement import project_region
 from tests.networks.neutron import SSH, Neutron, in_groups, on
-from tests.networks.test_moving_ports import plan_at
+from tests.networks.test_moving_ports import moves_at
 
 GROUP, NEAR, FAR = "security_group", "site-002", "site-004"
 
@@ -50,9 +50,9 @@ def test_a_list_with_ages_has_no_port_that_was_deleted_long_before(fleet, neutro
     moving, staying = neutron.port(network), neutron.port(network)
     sent = fleet.tenant.begin_launch(site=NEAR, **on(moving))
     if misses_the_move:
-        fleet.world.run_until(lambda: plan_at(fleet, region).moved)
+        fleet.world.run_until(lambda: moves_at(fleet, region))
     else:
-        sent.result().expect(202)
+        fleet.tenant.wait_for(sent.result().expect(202).id, "ACTIVE")
     sides = ([node.name for node in fleet.nodes(group)] for group in (FAR, fleet.regions[0]))
     fleet.world.internet.partition(*sides)
     sent.result()

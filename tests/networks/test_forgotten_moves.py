@@ -1,21 +1,21 @@
 """A moved port is at one site, or stays deleted, whatever its region and sites have forgotten."""
 
-from contextlib import nullcontext
 from unittest.mock import patch
 
 import pytest
 
 from skerry.agent.deletes import DeleteLog
 from skerry.api.network import whereabouts
-from skerry.models.ports import PortRow
-from skerry.networks import copier, moves
+from skerry.models.ports import PortRow, Trail
+from skerry.networks import copier, departures, moves
+from skerry.networks.shares import share_of
 from skerry.runtime.errors import Unavailable
 from tests.compute.sites import Site
 from tests.compute.test_adoption import go_back
 from tests.compute.test_restore import back_up, restore
 from tests.networks.neutron import address_of, on
 from tests.networks.test_blocks import ALL_OF_SMALL, fill, given, make, region_of
-from tests.networks.test_moving_ports import FIRST, NEXT, THIRD, assert_has_it, stores
+from tests.networks.test_moving_ports import FIRST, NEXT, THIRD, assert_has_it, freeze, stores
 from tests.networks.test_moving_ports import network as network
 from tests.networks.test_restores import lose_every_deposit as lose_every_deposit
 
@@ -80,8 +80,7 @@ def test_a_second_move_that_only_the_directory_heard_of_is_made_again(
 ):
     port, backup = neutron.port(network), back_up(region_of(fleet))
     neutron.destroy(fleet.tenant.boot(site=NEXT, **on(port)))
-    with patch("skerry.networks.copier.leaving", return_value=()):
-        fleet.tenant.launch(site=THIRD, **on(port)).expect(503)
+    freeze(fleet, neutron, port, THIRD)
     with deafened(*fleet.sites):
         fleet.world.run_for(10)
         lose_every_deposit(backup)
@@ -93,8 +92,7 @@ def test_a_move_that_only_the_old_site_heard_of_is_finished(
     fleet, neutron, network, lose_every_deposit
 ):
     port, backup = neutron.port(network), back_up(region_of(fleet))
-    with patch("skerry.networks.copier.leaving", return_value=()):
-        fleet.tenant.launch(site=NEXT, **on(port)).expect(503)
+    freeze(fleet, neutron, port, NEXT)
     with deafened(NEXT):
         with patch("skerry.directory.sweeping.read_log", return_value=[]):
             fleet.world.run_until(lambda: not stores(fleet)[FIRST].row(PortRow, port["id"]))
@@ -138,27 +136,43 @@ def test_a_deletion_past_those_kept_counts_unless_it_looks_like_a_port_that_neve
     assert_is_at(fleet, neutron, network, ports[0], [FIRST] * (has_returned and restored == FIRST))
 
 
-@pytest.mark.parametrize("in_directory", [True, False])
 @pytest.mark.usefixtures("no_deletes_kept")
-def test_a_deletion_that_no_copy_of_the_plan_shows_counts_if_the_directory_does(
-    fleet, neutron, network, lose_every_deposit, in_directory
+def test_a_deletion_that_no_site_and_no_trustee_has_leaves_it_whole(
+    fleet, neutron, network, lose_every_deposit
 ):
-    """Otherwise every disk is as if nobody had deleted it."""
+    """Every disk is then as if nobody had deleted it."""
     gone, kept = ports = [neutron.port(network) for _ in range(2)]
     neutron.destroy(fleet.tenant.boot(site=NEXT, **on(*ports)))
     fleet.world.run_for(5)
     site = Site(fleet, NEXT)
     backup, regions = back_up(site), back_up(region_of(fleet))
-    unread = patch("skerry.directory.sweeping.read_log", return_value=[])
     with deafened(*fleet.sites):
-        with nullcontext() if in_directory else unread:
-            neutron.at(NEXT).delete("port", gone).expect(204)
-            fleet.world.run_for(3)
-            go_back(site, backup)
+        neutron.at(NEXT).delete("port", gone).expect(204)
+        fleet.world.run_for(3)
+        go_back(site, backup)
         lose_every_deposit(regions)
     fleet.world.run_for(20)
     assert_has_it(fleet, neutron, "", kept)
-    assert_is_at(fleet, neutron, network, gone, [] if in_directory else [NEXT])
+    assert_is_at(fleet, neutron, network, gone, [NEXT])
+
+
+@pytest.mark.parametrize("has_left", [False, True])
+def test_no_old_trail_revives_a_port_whose_new_site_has_deleted_it(monkeypatch, request, has_left):
+    """Its first site has heard nothing since the move, and the other may have left the project."""
+    monkeypatch.setattr(departures, "SWEEP_EVERY_S", 10 if has_left else 3600)
+    monkeypatch.setattr(departures, "_speak_again", lambda *_: None)
+    fleet, neutron, network, lose_every_deposit = map(
+        request.getfixturevalue, ("fleet", "neutron", "network", "lose_every_deposit")
+    )
+    port, backup = neutron.port(network), back_up(region_of(fleet))
+    neutron.destroy(fleet.tenant.boot(site=NEXT, **on(port)))
+    neutron.delete("port", port).expect(204)
+    fleet.world.run_for(40)
+    assert stores(fleet)[FIRST].row(Trail, port["id"])
+    assert (not share_of(stores(fleet)[NEXT], fleet.tenant.project_id).joined_at) == has_left
+    lose_every_deposit(backup)
+    fleet.world.run_for(20)
+    assert_is_at(fleet, neutron, network, port, [])
 
 
 def go_back_with_late_hosts(site, backup):
@@ -181,11 +195,13 @@ def test_a_port_that_has_come_back_keeps_its_last_edit(
     port = neutron.port(network)
     neutron.destroy(fleet.tenant.boot(site=NEXT, **on(port)))
     neutron.put("port", port, name=NEXT).expect(200)
-    while fleet.admin.launch(1, FIRST).expect(202, 409).status == 202:
-        pass
+    server_id = fleet.tenant.boot(site=FIRST)
+    fleet.admin.act(server_id, "lock", None).expect(202)
     # It stays, as it does if the endpoint dies before it has sent it back.
-    with patch.object(whereabouts, "chasing", lambda _services, _request, attempt: attempt()):
-        fleet.tenant.launch(site=FIRST, **on(port)).expect(409)
+    with patch.object(
+        whereabouts._Chase, "origins", property(lambda _: {}, lambda *_: None), create=True
+    ):
+        neutron.attach(server_id, port_id=port["id"]).expect(409)
     assert site.store.row(PortRow, port["id"])
     if edited_at == FIRST:
         neutron.put("port", port, name=FIRST).expect(200)

@@ -1,9 +1,14 @@
 """A port goes where its launch finds room, and a refused request leaves it where it was."""
 
+from unittest.mock import patch
+
 import pytest
 
 from simulation.fleet.client import COMPUTE
+from skerry.compute.attachments.ports.late import LateNics
 from skerry.models.ports import PortRow
+from skerry.quota import SiteQuota
+from skerry.runtime.errors import Unavailable
 from tests.networks.neutron import Neutron, on
 from tests.quota.test_reserves import reserve
 
@@ -85,8 +90,8 @@ def test_an_affinity_group_and_its_ports_go_to_a_site_with_room(fleet, neutron, 
     group, tenant = made.json["server_group"]["id"], fleet.tenant.at(FAR)
     second = neutron.at(FAR).port({"id": port["network_id"]})
     fill(fleet, FAR)
-    tenant.launch(group=group, key=key, **on(port)).expect(202)
-    tenant.launch(group=group, **on(second)).expect(202)
+    tenant.boot(group=group, key=key, **on(port))
+    tenant.boot(group=group, **on(second))
     assert sites_with(fleet, port) == sites_with(fleet, second) != [FAR]
 
 
@@ -99,7 +104,7 @@ def test_a_launch_takes_its_port_to_the_site_of_its_reserve(fleet, is_full):
     if is_full:
         fill(fleet, OTHER)
     fill(fleet, "site-001")
-    neutron.client.launch(**on(port)).expect(202)
+    neutron.client.boot(**on(port))
     assert sites_with(fleet, port) == [FAR]
 
 
@@ -110,6 +115,42 @@ def test_a_refused_launch_leaves_its_port_where_it_was(fleet, port):
     fleet.tenant.launch(site=OTHER, **on(port)).expect(409)
     fleet.cut(OTHER)
     far.launch(site=FAR, **on(port)).expect(202)
+
+
+def test_so_does_one_that_gets_503(fleet, port):
+    tenant = fleet.tenant.at(FAR)
+    tenant.boot(site=FAR)
+    with patch.object(SiteQuota, "spend", side_effect=Unavailable("No rights came.")):
+        tenant.launch(site=OTHER, **on(port)).expect(503)
+    fleet.world.run_for(10)
+    assert sites_with(fleet, port) == [FAR]
+    fleet.cut(OTHER)
+    tenant.launch(site=FAR, **on(port)).expect(202)
+
+
+def test_a_far_port_costs_a_round_trip_and_keeps_its_place(fleet, neutron, port):
+    network, tenant = {"id": port["network_id"]}, fleet.tenant.at(FAR)
+    near = neutron.at(OTHER).port(network, availability_zone_hints=[OTHER])
+    tenant.boot(site=OTHER, **on(network))
+    fleet.world.internet.round_trip_s = lambda *_: 0.2
+    began_at = fleet.world.now
+    server_id = tenant.launch(site=OTHER, **on(network, port, near)).expect(202).id
+    assert fleet.world.now - began_at < 0.3
+    assert neutron.show("port", port)["device_id"] == server_id
+    tenant.wait_for(server_id, "ACTIVE")
+    nics = tenant.get(f"{COMPUTE}/servers/{server_id}/os-interface").json["interfaceAttachments"]
+    assert [nic["port_id"] for nic in nics][1:] == [port["id"], near["id"]]
+
+
+def test_a_site_that_is_cut_before_a_port_comes_keeps_it_only_briefly(fleet, neutron, port):
+    with patch.object(LateNics, "_try", side_effect=Unavailable("It is slow.")):
+        waiting = fleet.tenant.launch(site=OTHER, **on(port)).expect(202).id
+        fleet.cut(OTHER)
+    fleet.world.run_for(10)
+    server_id = fleet.tenant.at(FAR).boot(site=FAR, **on(port))
+    fleet.heal()
+    assert "in use" in fleet.tenant.wait_for(waiting, "ERROR").server["fault"]["message"]
+    assert neutron.show("port", port)["device_id"] == server_id
 
 
 def test_so_does_a_refused_attachment(fleet, port):

@@ -5,9 +5,9 @@ from unittest.mock import patch
 import pytest
 
 from skerry.models.ports import PortRow, Trail
-from skerry.networks import copier, departures, moves, storage
+from skerry.networks import copier, departures, places
 from skerry.networks.home import DIGESTS_KEPT
-from skerry.networks.shares import share_of
+from skerry.networks.shares import names_in, share_of
 from tests.compute.sites import Site
 from tests.compute.test_adoption import go_back
 from tests.compute.test_restore import back_up, restore
@@ -20,13 +20,25 @@ FIRST, NEXT, THIRD = "site-004", "site-002", "site-003"
 KEPT = ("id", "name", "mac_address", "fixed_ips", "security_groups", "allowed_address_pairs")
 
 
-def plan_at(fleet, node):
-    return storage.load(node.program.homes.local, fleet.tenant.project_id).plan
+def moves_at(fleet, node):
+    return places.every_move(node.program.homes.local, fleet.tenant.project_id)
+
+
+def freeze(fleet, neutron, port, site):
+    """For a move to that site, which its own site offers no region until this returns."""
+    server_id = fleet.tenant.boot(site=site)
+    with patch("skerry.networks.copier.leaving", return_value=()):
+        neutron.attach(server_id, port_id=port["id"]).expect(503)
 
 
 @pytest.fixture
 def network(neutron):
     return neutron.network(cidr=SMALL, site=FIRST)
+
+
+@pytest.fixture
+def quick_sweeps(monkeypatch):
+    monkeypatch.setattr(departures, "SWEEP_EVERY_S", 10)
 
 
 def stores(fleet):
@@ -49,6 +61,7 @@ def assert_counts_once(neutron, network, limit):
     assert given(neutron, network) == ALL_OF_SMALL
 
 
+@pytest.mark.usefixtures("quick_sweeps")
 def test_it_follows_one_server_after_another_and_leaves_nothing(fleet, neutron, stranger, network):
     group, pairs = neutron.make("security_group"), [{"ip_address": "10.233.0.0/18"}]
     port = neutron.port(network, security_groups=[group["id"]], allowed_address_pairs=pairs)
@@ -71,7 +84,7 @@ def test_it_follows_one_server_after_another_and_leaves_nothing(fleet, neutron, 
         neutron.at(site).get("port", port).expect(404)
     neutron.delete("security_group", group).expect(204)
     assert_counts_once(neutron, network, 1)
-    fleet.world.run_for(5)
+    fleet.world.run_for(departures.SWEEP_EVERY_S + 5)
     assert not any(store.query(Trail).first() for store in stores(fleet).values())
 
 
@@ -114,7 +127,7 @@ def test_that_use_is_counted_through_every_page(fleet, neutron, network, monkeyp
 def test_no_list_has_a_deleted_port_that_its_old_site_still_holds_frozen(fleet, neutron, network):
     port, region = neutron.port(network), fleet.leader(fleet.regions[0])
     sent = fleet.tenant.begin_launch(site=NEXT, **on(port))
-    fleet.world.run_until(lambda: plan_at(fleet, region).moved)
+    fleet.world.run_until(lambda: moves_at(fleet, region))
     sides = ([node.name for node in fleet.nodes(group)] for group in (FIRST, fleet.regions[0]))
     fleet.world.internet.partition(*sides)
     sent.result()
@@ -174,13 +187,18 @@ def test_a_repeated_key_makes_no_second_server_after_its_port_has_moved(fleet, n
     assert fleet.tenant.launch(key="once", **on(port)).expect(202).id == first
 
 
-def test_one_that_does_not_fit_into_the_plan_stays_usable(fleet, neutron, network, monkeypatch):
-    monkeypatch.setattr(moves, "MAX_MOVED_BYTES", 600)
-    ports = [neutron.port(network) for _ in range(2)]
-    sent = [fleet.tenant.begin_launch(site=NEXT, **on(port)) for port in ports]
-    (left,) = (p for p, each in zip(ports, sent, strict=True) if each.result().status != 202)
-    assert b"hints" in fleet.tenant.launch(site=NEXT, **on(left)).expect(409).body
-    assert zone_of(fleet, fleet.tenant.boot(**on(left))) == FIRST
+def test_moves_change_no_plan_and_come_to_a_site_in_pages(fleet, neutron, network, monkeypatch):
+    monkeypatch.setattr(places, "PARCEL_BYTES", 1)
+    first, *ports = [neutron.port(network) for _ in range(5)]
+    fleet.tenant.boot(site=NEXT, **on(first))
+    fleet.world.run_for(5)
+    names = names_in(stores(fleet)[THIRD], fleet.tenant.project_id)
+    server_id = fleet.tenant.boot(site=NEXT, **on(*ports))
+    for port in ports:
+        assert_has_it(fleet, neutron, server_id, port)
+    neutron.delete("port", first).expect(204)
+    fleet.world.run_for(5)
+    assert names_in(stores(fleet)[THIRD], fleet.tenant.project_id) == names
 
 
 @pytest.mark.parametrize("cut, through", [(FIRST, THIRD), (NEXT, NEXT)])
@@ -215,7 +233,7 @@ def test_a_region_that_loses_its_deposits_during_a_move_loses_no_port(
     neutron.set_limits(port=2).expect(200)
     port, backup = neutron.port(network), back_up(region_of(fleet))
     sent, region = fleet.tenant.begin_launch(site=NEXT, **on(port)), fleet.leader(fleet.regions[0])
-    fleet.world.run_until(lambda: plan_at(fleet, region).moved)
+    fleet.world.run_until(lambda: moves_at(fleet, region))
     for site in deaf:
         fleet.cut(site)
     sent.result()
@@ -249,8 +267,8 @@ def test_nor_does_such_a_region_revive_one(monkeypatch, request, site):
         for number in range(DIGESTS_KEPT + 1):
             neutron.put("network", network, name=str(number)).expect(200)
     go_back(backup)
-    plan = plan_at(fleet, fleet.leader(fleet.regions[0]))
-    assert list(plan.moved) == neutron.ids("port") == [port["id"] for port in kept]
+    moved = moves_at(fleet, fleet.leader(fleet.regions[0]))
+    assert list(moved) == neutron.ids("port") == [port["id"] for port in kept]
 
 
 def test_it_stays_though_no_copy_of_the_directory_had_its_move(
@@ -280,6 +298,7 @@ def test_it_stays_too_while_it_is_frozen_for_another_move(
     with patch("skerry.networks.copier.leaving", return_value=()):
         with unread:
             fleet.tenant.at(NEXT).begin_launch(site=THIRD, **on(port)).result()
+            fleet.world.run_for(7)
         lose_every_deposit(backup)
     for site in (NEXT, THIRD, FIRST):
         fill(neutron, network, site)
@@ -324,7 +343,7 @@ def test_a_moved_port_outlasts_its_first_site(make_fleet):
 def test_no_port_is_sent_to_a_cut_site(fleet, neutron, network):
     port = neutron.port(network)
     fleet.cut(NEXT)
-    fleet.tenant.launch(site=NEXT, **on(port)).expect(503)
+    fleet.tenant.launch(site=NEXT, **on(port)).expect(503, 504)
     fleet.tenant.boot(site=THIRD, **on(port))
 
 
@@ -368,11 +387,12 @@ def test_a_restore_leaves_it_at_its_new_site(
     reach("before its move")
     neutron.destroy(fleet.tenant.boot(site=NEXT, **on(free)))
     with patch("skerry.networks.copier.leaving", return_value=()):  # It offers none for a while.
-        fleet.tenant.launch(site=NEXT, **on(used)).expect(503)
+        server_id = fleet.tenant.launch(site=NEXT, **on(used)).expect(202).id
+        fleet.world.run_for(7)
         assert share_of(stores(fleet)[FIRST], fleet.tenant.project_id).leaving
         reach("while it is frozen")
     fleet.world.run_for(10)
-    server_id = fleet.tenant.boot(site=NEXT, **on(used))
+    fleet.tenant.wait_for(server_id, "ACTIVE")
     fleet.world.run_for(5)
     for name, group, backup in zip(lost, groups, backups, strict=True):
         if name == "deposits":

@@ -328,7 +328,7 @@ class Launches:
         )
         members.note(tx, server)
         server = tx.add(silence.marked(tx, attachments.reserve(tx, server, offers)))
-        if order.nics and not server.ports:
+        if order.nics and len(server.ports) < len(order.nics):
             self._late.add(tx, server, order, launch.token)
             hold_for(tx, host, server, server.flavor, None)
         else:

@@ -124,7 +124,7 @@ class MovedPort(Struct, frozen=True, array_like=True):
 
     port: Port
     site: str
-    # Of the plan that first said so.
+    # It is above that of any earlier move or plan of its project.
     version: int = 0
 
     def trail(self, project_id: str) -> Trail:
@@ -137,6 +137,10 @@ class MovedPort(Struct, frozen=True, array_like=True):
         )
 
 
+# By port. None is one that has been deleted.
+Moves = dict[str, MovedPort | None]
+
+
 class Plan(Struct, frozen=True, omit_defaults=True):
     # The sequence of its NetworkNames, so it rises across a restore too.
     version: int = 0
@@ -146,7 +150,7 @@ class Plan(Struct, frozen=True, omit_defaults=True):
     limits: Limits = {}
     # What is about to be removed, and so takes no new use, with the version that first said so.
     closing: dict[str, int] = {}
-    # The ports that have left the sites that made them, by id.
+    # Until the upgrade from 0.8.0 has ended: the ports that have left the sites that made them.
     moved: dict[str, MovedPort] = {}
     # The ids of those that have since been deleted, the latest last.
     deleted: tuple[PackedId, ...] = ()
@@ -214,28 +218,23 @@ class NetworkNames(DirectoryRecord, kw_only=True, frozen=True):
     earlier_digests: tuple[bytes, ...] = ()
     # They say what is still in the plan, should a restore find only an older one.
     marks: bytes = b""
-    # The sites that have a moved port, or made one. They stay joined.
+    # The sites that have a port of the plan's `moved`, or made one. They stay joined.
     port_sites: tuple[str, ...] = ()
-    # The version that last moved a port, even if that port has been deleted.
+    # The version of some move. It is 0 if no port has ever moved.
     last_move: int = 0
     # If so, its stored groups, networks and marks are empty: use `networks/names.py`.
     has_parts: bool = False
     # Whether a group or a network has ever been renamed. Only then are the networks' names here.
     has_renamed: bool = False
     network_names: dict[str, str] = {}  # noqa: RUF012 (msgspec copies it)
-    # If only ports have moved since some version: this sequence, and that version. A restore logs
-    # the record again under another sequence, which every site then needs.
+    # If nothing that sites need has changed since some version: this sequence, and that version.
+    # A restore logs the record again under another sequence, which every site then needs.
     quiet: tuple[int, int] = (0, 0)
-    # The later versions that those ports' sites need.
-    needed: dict[str, int] = {}  # noqa: RUF012 (msgspec copies it)
 
     @property
     def edited_at(self) -> int:
         """The oldest version that has the present groups, networks and limits."""
         return self.quiet[1] if self.quiet[0] == self.sequence else self.sequence
-
-    def needed_at(self, site: str) -> int:
-        return max(self.edited_at, self.needed.get(site, 0))
 
 
 @model("network_names_part", home="any", key=("project_id", "number"))
@@ -248,7 +247,6 @@ class NamesPart(DirectoryRecord, kw_only=True, frozen=True):
     networks: dict[str, tuple[str, ...]] = {}  # noqa: RUF012 (msgspec copies it)
     marks: bytes = b""
     network_names: dict[str, str] = {}  # noqa: RUF012 (msgspec copies it)
-    needed: dict[str, int] = {}  # noqa: RUF012 (msgspec copies it)
 
 
 @model("network_plan", home="region", key=("project_id",), indexes=[("closes_since",)])
@@ -257,7 +255,7 @@ class StoredPlan(Record, kw_only=True, frozen=True):
     plan: Plan = Plan()
     # The least of `plan.closing`, so that a deletion that nobody finished can be found.
     closes_since: int | None = None
-    # Once deposits are lost: the moves of the latest copy so far. Nothing is served meanwhile.
+    # Once deposits are lost: the moves that sites have told so far. Nothing is served meanwhile.
     found: Plan | None = None
     # The names of its pieces. With any, `plan` is only its head: use `networks/storage.py`.
     pieces: bytes = b""
@@ -304,10 +302,30 @@ class Join(Record, kw_only=True, frozen=True):
     blocks_version: int = 0
     # Once deposits are lost: the addresses that it keeps only if no other site has a better claim.
     doubted: Blocks = {}  # noqa: RUF012 (msgspec copies it)
-    # And other sites' ports, of whose coming only its hosts have told it.
+    # And the ports that it says have come to it.
     arrived: tuple[MovedPort, ...] = ()
     # Of two sites that doubt one address, the one with the higher rank had it later.
     rank: tuple[int, bool, str] = (0, False, "")
+    # The version of its latest PortNews. In a site's word, of the latest that it has heard.
+    moved_at: int = 0
+
+
+@model(
+    "port_news",
+    home="region",
+    key=("project_id", "port_id", "site"),
+    indexes=[("project_id", "site", "version"), ("project_id", "deleted_at"), ("port_id",)],
+)
+class PortNews(Record, kw_only=True, frozen=True):
+    """Where a moved port is, for one of the sites that have had it."""
+
+    project_id: str
+    port_id: str
+    site: str
+    version: int
+    move: MovedPort | None
+    # The version, if it has no move.
+    deleted_at: int | None = None
 
 
 @model("plan_copy", home="site", key=("project_id",), is_cached=True)
@@ -353,6 +371,10 @@ class Share(Record, kw_only=True, frozen=True):
     sought_at: dict[str, int] = {}  # noqa: RUF012 (msgspec copies it)
     # Frozen ports, which the region may have moved already, each with the site that it is for.
     leaving: dict[str, str] = {}  # noqa: RUF012 (msgspec copies it)
+    # It has heard of moves up to this version. A site that leaves keeps that, and its trails.
+    moved_at: int = 0
+    # Moved ports that it has deleted, each with the version that brought it, until it has said so.
+    gone: dict[str, int] = {}  # noqa: RUF012 (msgspec copies it)
 
 
 @model("plan_use", home="site", key=("project_id", "item_id", "holder_id"))

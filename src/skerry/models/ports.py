@@ -17,7 +17,7 @@ class NicOrder(Struct, frozen=True, kw_only=True, omit_defaults=True):
     address: str = ""
 
 
-class KnownNames(Struct, frozen=True, array_like=True):
+class KnownNames(Struct, frozen=True, array_like=True, omit_defaults=True):
     """What a launch's endpoint has found in the directory."""
 
     project_id: str
@@ -25,6 +25,8 @@ class KnownNames(Struct, frozen=True, array_like=True):
     version: int
     # The name of each of its own security groups that the launch names, by its id.
     groups: dict[str, str]
+    # The site of each port that is kept for the launch, and is to be fetched afterwards.
+    promised: dict[str, str] = {}
 
 
 class NicSetup(Struct, frozen=True):
@@ -85,6 +87,8 @@ class Port(Struct, frozen=True, kw_only=True, omit_defaults=True):
     changed_at: int = 0
     # Its maker named its site.
     is_pinned: bool = False
+    # A keyed launch has searched for room with it, so a repeat may have landed at any site.
+    has_been_sought: bool = False
 
     @property
     def is_on_site_network(self) -> bool:
@@ -115,28 +119,45 @@ class PortRow(Record, kw_only=True, frozen=True):
 
 @model("late_nic", home="site", key=("server_id",), indexes=[("project_id",)])
 class LateNic(Record, kw_only=True, frozen=True):
-    """Its server has room and quota. Its host is told nothing until this NIC has an address."""
+    """Its server has room and quota. Its host is told nothing until it has these NICs."""
 
     server_id: str
     project_id: str
-    nic: NicOrder
+    # By their places among the launch's.
+    nics: dict[int, NicOrder]
     # Of the project's plan, as the launch's endpoint knew it.
     version: int
     # The launch's, sealed to the site's nodes. The region grants addresses only for a member.
     token: dict[bytes, bytes]
+    request_id: str
+    # As in `KnownNames`. With none, its one NIC awaits an address.
+    promised: dict[str, str]
+
+
+@model("port_promise", home="site", key=("id",))
+class Promise(Record, kw_only=True, frozen=True):
+    """The port is kept for that launch."""
+
+    id: str
+    request_id: str
+    at_ms: int
+    # By this site, which may have yet to get the port. It then lasts as long as its LateNic.
+    is_accepted: bool = False
 
 
 @model("port_trail", home="site", key=("id",), indexes=[("project_id",)])
 class Trail(Record, kw_only=True, frozen=True):
-    """Where a moved port is, as the site's copy of its project's plan has it."""
+    """Where a moved port is, as its project's region last told this site."""
 
     id: str
     project_id: str
     network_id: str
     site: str
-    # That site has the port once its copy has this version.
+    # That site has the port once it has heard of moves up to this version.
     version: int
     is_here: bool = False
+    # As it was when it moved, in case its region forgets. No answer to a search has it.
+    port: Port | None = None
 
 
 @model("floating_address", home="site", key=("id",), indexes=[("project_id",)])

@@ -21,6 +21,7 @@ from skerry.models.directory import Project
 from skerry.models.plans import (
     Allowed,
     ChangedItem,
+    Moves,
     NetworkNames,
     Plan,
     PlanCopy,
@@ -112,6 +113,7 @@ class Copier:
         serve_at_leader(homes, protocol.RECALL, self._recall)
         serve_at_leader(homes, protocol.RECALL_BLOCKS, self._recall_blocks)
         homes.rpc.serve(protocol.JOIN, self._join, homes.rpc.own_group)
+        homes.rpc.serve(protocol.HEAR_MOVES, self._hear_moves, homes.rpc.own_group)
         homes.while_leading(self._run)
         self._departures = Departures(homes, holders.require_all_known)
 
@@ -254,6 +256,13 @@ class Copier:
         self._require_leader()
         await self._homes.write_now(lambda tx: shares.join(tx, project_id))
 
+    async def _hear_moves(self, peer: Identity, asked: tuple[str, int]) -> None:
+        self._require_leader()
+        homes, (project_id, version) = self._homes, asked
+        async with self._turn(project_id):
+            if shares.moves_heard(homes.local, project_id) < version:
+                await self._exchange_in_turn(project_id)
+
     async def _admit(self, token: str, project_id: str) -> None:
         self._require_leader()
         (await self._tokens.authenticate(token)).require("member", project_id)
@@ -298,6 +307,8 @@ class Copier:
                 lambda tx: tx.put(shares.share_of(tx, project_id), turn=tx.revision)
             )
         join = shares.as_join(share, homes.site)
+        if share.confirmed < homes.local.restored_at:
+            join = replace(join, moved_at=0)  # So that it is told of every moved port.
         copy = shares.copy_of(homes.local, project_id)
         statement = Statement(
             join,
@@ -307,7 +318,7 @@ class Copier:
             block_wants,
             self._low(share, copy),
             leaving(homes.local, share) if shares.is_confirmed(homes.local, share) else (),
-            shares.deleted_at(homes.local, homes.site, copy),
+            shares.deleted_at(homes.local, share),
         )
         if copy and (share.confirmed < share.turn or share.returned or statement.deleted):
             # A restored site must not take what it gives up here for its own.
@@ -328,14 +339,17 @@ class Copier:
         return standing
 
     async def _state(self, region: str, statement: Statement, copy: Plan | None) -> Standing:
-        """An answer that leaves its plan incomplete counts as lost, which any answer may be."""
-        project_id = statement.join.project_id
+        """An answer that leaves its plan or its moves incomplete counts as lost, as any may be."""
+        project_id, moves, after = statement.join.project_id, Moves(), statement.join.moved_at
         pieces = self._coming.get(project_id) or Pieces(copy)
         while True:
-            asked = replace(statement, held=pieces.names)
+            asked = replace(statement, held=pieces.names, moves_after=after)
             standing = await self._homes.write(region, protocol.STATE, asked, STEP_S)
             plan = standing.plan and pieces.take(standing.plan, standing.parcel)
-            if plan or not standing.plan:
+            if standing.moves is not None:
+                moves, after = moves | standing.moves, standing.moved_at
+                standing = replace(standing, moves=moves)
+            if (plan or not standing.plan) and after >= standing.join.moved_at:
                 self._coming.pop(project_id, None)
                 return replace(standing, plan=plan)
             self._coming[project_id] = pieces
@@ -418,16 +432,17 @@ class Copier:
             return True
         if (share := local.get(Share, project_id)) is None:
             return False
-        copy = shares.copy_of(local, project_id)
+        is_unconfirmed = share.confirmed < max(share.turn, local.restored_at)
+        if is_unconfirmed or not share.joined_at:
+            return is_unconfirmed
         return (
-            share.confirmed < max(share.turn, local.restored_at)
-            or copy is None
-            or copy.version < shares.names_in(local, project_id).needed_at(self._homes.site)
+            (copy := shares.copy_of(local, project_id)) is None
+            or copy.version < shares.names_in(local, project_id).edited_at
             or local.query(ChangedItem).where(project_id=project_id).first() is not None
             or not set(self._low(share, copy)) <= set(share.spent)
             or bool(_owed(share))
             or not _low_grants(share) <= self._told_low.get(project_id, set())
-            or bool(share.leaving or shares.deleted_at(local, self._homes.site, copy))
+            or bool(share.leaving or shares.deleted_at(local, share))
         )
 
     async def _see_to(self, project_id: str) -> None:

@@ -6,13 +6,13 @@ from contextlib import suppress
 from functools import partial
 from itertools import takewhile
 
-from skerry.mapper import Homes, Reader, Record, Transaction, replace
+from skerry.mapper import Homes, Reader, Record, Transaction, encode_record, replace
 from skerry.mapper.large_tables import resumable
 from skerry.models.directory import Project
 from skerry.models.filters import MAC_BLOCKS, mac_block
 from skerry.models.hosts import MacBlock
 from skerry.models.plans import ChangedItem, NetworkNames, Plan, Share, Use
-from skerry.models.ports import FloatingRow, PortRow
+from skerry.models.ports import FloatingRow, LateNic, PortRow, Trail
 from skerry.models.servers import Server
 from skerry.networks import shares
 from skerry.runtime import errands
@@ -59,7 +59,7 @@ class Departures:
         def undo(tx: Transaction) -> None:
             self._require_all_known(tx)
             share, names = shares.share_of(tx, project_id), shares.names_in(tx, project_id)
-            is_used = share.used or _has_any(tx, project_id, PortRow, FloatingRow)
+            is_used = share.used or _has_any(tx, project_id, PortRow, FloatingRow, LateNic)
             if share.ports_at and not (is_used or must_stay(names, self._homes.site)):
                 tx.put(share, ports_at=0, turn=tx.revision, returned=share.granted, blocks={})
                 if not (before.joined_at or share.freed):
@@ -71,10 +71,15 @@ class Departures:
                 return await self._homes.write_now(undo)
 
     async def _sweep(self) -> None:
-        homes, idle = self._homes, dict[str, int]()
+        homes, idle = self._homes, dict[str, bytes]()
         while True:
             await asyncio.sleep(SWEEP_EVERY_S)
-            was_idle, idle = idle, {s.project_id: s.revision for s in homes.local.query(Share)}
+            was_idle, idle = idle, {s.project_id: _mark(s) for s in homes.local.query(Share)}
+            for project_id in idle:
+                # Nothing else tells it that a port which has left it has been deleted.
+                if _has_any(homes.local, project_id, Trail):
+                    with suppress(SkerryError):
+                        await homes.write_now(partial(_speak_again, project_id))
             servers = resumable(homes.local.query(Server)) if idle else ()
             for busy in await homes.runtime.long_work.collect("", (s.project_id for s in servers)):
                 idle.pop(busy, None)
@@ -84,16 +89,19 @@ class Departures:
 
     def _leave(self, project_id: str, tx: Transaction) -> None:
         self._require_all_known(tx)
-        site = self._homes.site
-        is_used = _has_any(tx, project_id, Use, PortRow, FloatingRow, ChangedItem)
+        site, share = self._homes.site, shares.share_of(tx, project_id)
+        is_used = _has_any(tx, project_id, Use, PortRow, FloatingRow, ChangedItem, LateNic)
         names, copy = shares.names_in(tx, project_id), shares.copy_of(tx, project_id) or Plan()
-        # Its copy may be the only record that a moved port has been deleted.
-        knows_more = copy.version > names.sequence or shares.deleted_at(tx, site, copy)
-        if not (is_used or knows_more or is_meant(self._homes.local, names, site)):
-            share = shares.share_of(tx, project_id)
+        knows_more = copy.version > names.sequence or shares.deleted_at(tx, share)
+        if share.joined_at and not (is_used or knows_more or is_meant(tx, names, site)):
             tx.put(
                 share, joined_at=0, ports_at=0, turn=tx.revision, returned=share.granted, blocks={}
             )
+
+
+def _speak_again(project_id: str, tx: Transaction) -> None:
+    if share := tx.get(Share, project_id):
+        tx.put(share, turn=tx.revision)
 
 
 def _awaits_first_port(reader: Reader, share: Share) -> bool:
@@ -102,6 +110,11 @@ def _awaits_first_port(reader: Reader, share: Share) -> bool:
         return False
     blocks = (reader.get(MacBlock, mac_block(share.project_id, step)) for step in range(MAC_BLOCKS))
     return not any(each and each.project_id == share.project_id for each in takewhile(bool, blocks))
+
+
+def _mark(share: Share) -> bytes:
+    """It changes with anything that the site does for the project."""
+    return encode_record(replace(share, revision=0, turn=0, confirmed=0, moved_at=0))
 
 
 def _has_any(reader: Reader, project_id: str, *kinds: type[Record]) -> bool:

@@ -5,9 +5,10 @@ only once every joined site has seen that mark and has no use of it.
 """
 
 import asyncio
+from collections.abc import Iterable
 from contextlib import suppress
 from functools import partial
-from itertools import islice
+from itertools import chain, islice
 
 import msgspec
 
@@ -25,17 +26,20 @@ from skerry.models.plans import (
     FoundPlan,
     Group,
     Join,
+    Moves,
     NamesPart,
     Network,
     NetworkNames,
     Plan,
     PlanLoss,
+    PortNews,
     Router,
     StoredPlan,
 )
+from skerry.models.ports import Trail
 from skerry.net.rpc import any_node
 from skerry.net.topology import Identity
-from skerry.networks import edits, ids, moves, peers, protocol, remains, storage
+from skerry.networks import edits, ids, moves, peers, places, protocol, remains, storage
 from skerry.networks.allowances import allowance_of, highest, is_low, limit_of, with_more
 from skerry.networks.blocks.grants import Grants
 from skerry.networks.names import changed_parts, find_names, is_large, without_parts
@@ -73,6 +77,8 @@ class PlanHome:
         homes.serve_read(protocol.JOINS, self._read_joins, any_node)
         homes.serve_read(protocol.MAPS, self._read_maps, lambda peer: peer.role == "site")
         homes.serve_read(protocol.PEERS, self._read_peers, lambda peer: peer.role == "site")
+        homes.serve_read(protocol.MOVED_AT, self._read_moved_at, lambda peer: peer.role == "site")
+        deposits.serve_write(protocol.PLACE, self._place, any_node)
         deposits.serve_write(protocol.CHANGE, self._change, any_node)
         deposits.serve_write(protocol.REOPEN, self._reopen, any_node)
         deposits.serve_write(protocol.STATE, self._state, lambda peer: peer.role == "site")
@@ -129,6 +135,27 @@ class PlanHome:
             with suppress(SkerryError):
                 found[key] = sorted(self._holders(reader, key).keys() & sites)
         return found
+
+    def _read_moved_at(self, reader: Reader, project_ids: list[str]) -> list[str]:
+        def has_had_any(project_id: str) -> bool:
+            self._require_home(reader, project_id)
+            if reader.row(PlanLoss, self._homes.group):
+                raise Unavailable(PLANS.refusal)
+            join = reader.get(Join, project_id, site := reader.peer.site)
+            return bool(join and join.moved_at) or site in names_in(reader, project_id).port_sites
+
+        return list(filter(has_had_any, project_ids))
+
+    def _place(self, tx: Transaction, asked: tuple[str, str, str]) -> dict[str, Trail | None]:
+        token, project_id, port_id = asked
+        self._tokens.check(token).require("reader" if project_id else "admin", project_id or None)
+        if not project_id:
+            PLANS.require(tx)
+            if (row := tx.query(PortNews).where(port_id=port_id).first()) is None:
+                return {}
+            project_id = row.project_id
+        known = moves.in_plan(self._plan(tx, project_id)) | places.known(tx, project_id, [port_id])
+        return {k: m.trail(project_id) if m else None for k, m in known.items() if k == port_id}
 
     def _holders(self, reader: Reader, project_id: str) -> peers.Holders:
         plan, joins = self._plan(reader, project_id), self._joins(reader, project_id)
@@ -192,14 +219,18 @@ class PlanHome:
         plan = self._plan(tx, project_id)
         for token in dict.fromkeys(each.token for each in statement.block_wants):
             self._tokens.check(token).require("member", project_id)
+        has_table = fleet_uses(tx, V0_9)
+        if has_table and (plan.moved or plan.deleted):
+            plan, _ = self._store(tx, project_id, plan)
         stored = {each.site: each for each in self._joins(tx, project_id)}
         stored.setdefault(site, Join(project_id=project_id, site=site))
-        topology, unmoved = self._homes.topology, plan.moved
         joins, join = dict(stored), stored[site]
         is_level = said.turn >= join.turn and said.blocks_version == join.blocks_version
         if said.turn >= join.turn:
             # It may have left before it heard that a port has come to it.
-            has_any = said.has_ports or any(each.site == site for each in plan.moved.values())
+            unheard = (row.move for row in places.unheard(tx, join, said.moved_at))
+            come = (each for each in chain(plan.moved.values(), unheard) if each)
+            has_any = said.has_ports or any(each.site == site for each in come)
             join = replace(join, is_joined=said.is_joined or has_any, has_ports=has_any)
             join = replace(join, turn=said.turn)
         given = {kind: min(n, join.granted.get(kind, 0)) for kind, n in said.returned.items()}
@@ -237,30 +268,30 @@ class PlanHome:
             ahead = _spare(0, free("port") - limit_of(plan, "port") // 2)
             if ahead > 0:  # Half of the limit is left for sites that have a need.
                 joins[site] = replace(own, granted=with_more(own.granted, "port", ahead))
-        plan = moves.without_deleted(topology, plan, site, statement.deleted if is_level else {})
-        if is_level and statement.leaving:
-            version = log.next_sequence(tx, self._origin)
-            plan = moves.with_moves(topology, plan, joins, statement, version)
-        has_moves = plan.moved != unmoved
+        moved = self._move(tx, plan, joins, statement) if is_level else {}
+        if not has_table:
+            plan = moves.with_news(plan, moved)
         changed = [each for name, each in joins.items() if each != stored.get(name)]
         # A project that never existed gets no rows.
-        if (changed or has_moves) and (plan.version or tx.row(Project, project_id)):
+        if (changed or moved) and (plan.version or tx.row(Project, project_id)):
             for each in changed:
                 tx.put(each)
             has_ports = any(each.has_ports for each in joins.values())
             # A site that was told of an overdraft uses no allowance until it hears of its end.
             fits_again = any(free(kind, stored) < 0 <= free(kind) for kind in ALLOWED_KINDS)
-            if has_come_back or fits_again or has_ports != names_in(tx, project_id).has_ports:
+            names = names_in(tx, project_id)
+            is_news = has_come_back or fits_again or has_ports != names.has_ports
+            if is_news or (moved and not has_table):
                 plan, _ = self._store(tx, project_id, plan)
-            elif has_moves or grants.is_no_longer_roomy():
-                parties = moves.parties(topology, unmoved, plan.moved)
-                plan, _ = self._store(tx, project_id, plan, only_for=parties)
+            elif (moved and not names.last_move) or grants.is_no_longer_roomy():
+                plan, _ = self._store(tx, project_id, plan, is_quiet=True)
         news = None if plan.version == statement.version else plan
         parcel = None
         if news and statement.held is not None:
             news, parcel = head_of(plan), Pieces(plan).parcel_for(statement.held)
         overdrawn = tuple(kind for kind in ALLOWED_KINDS if free(kind) < 0)
-        others = () if fleet_uses(tx, V0_9) else peers.holders_for(plan, [*joins.values()], site)
+        page = places.page(tx, joins[site], statement.moves_after) if has_table else (None, 0)
+        others = () if has_table else peers.holders_for(plan, [*joins.values()], site)
         return protocol.Standing(
             joins[site],
             news,
@@ -271,7 +302,33 @@ class PlanHome:
             holders,
             is_level,
             parcel,
+            *page,
         )
+
+    def _move(
+        self, tx: Transaction, plan: Plan, joins: dict[str, Join], statement: protocol.Statement
+    ) -> Moves:
+        if not (named := [*statement.deleted, *(each.port.id for each in statement.leaving)]):
+            return {}
+        project_id, topology = statement.join.project_id, self._homes.topology
+        known = {**plan.moved, **places.known(tx, project_id, named)}
+        version = self._move_version(tx, joins.values())
+        news = moves.decide(topology, plan, known, joins, statement, version)
+        if fleet_uses(tx, V0_9):
+            places.note(tx, topology, project_id, joins, news, version)
+        return news
+
+    def _move_version(self, tx: Transaction, joins: Iterable[Join]) -> int:
+        return max([log.next_sequence(tx, self._origin), *(join.moved_at + 1 for join in joins)])
+
+    def _put_moves_in_table(self, tx: Transaction, project_id: str, plan: Plan) -> Plan:
+        """Those that 0.8.0 left in it, or a recovery has found."""
+        stored = {join.site: join for join in self._joins(tx, project_id)}
+        joins, version = dict(stored), self._move_version(tx, stored.values())
+        places.note(tx, self._homes.topology, project_id, joins, moves.in_plan(plan), version)
+        for join in (join for site, join in joins.items() if join != stored.get(site)):
+            tx.put(join)
+        return replace(plan, moved={}, deleted=())
 
     def _require_home(self, reader: Reader, project_id: str) -> None:
         tenure.require_counted(self._homes, reader, project_id)
@@ -293,19 +350,16 @@ class PlanHome:
         project_id: str,
         plan: Plan,
         renames: bool = False,
-        only_for: set[str] | None = None,
+        is_quiet: bool = False,
     ) -> tuple[Plan, int]:
         """Gives it with its new version, and about how many bytes other sites must be sent.
 
-        Every site that has a copy fetches it, unless it is `only_for` some.
+        Every site that has a copy fetches it, unless it `is_quiet`.
         """
-        old, names, size = (
-            names_in(tx, project_id),
-            self._names_of(tx, project_id, plan, renames),
-            0,
-        )
-        needed = dict.fromkeys(sorted(only_for or ()), log.next_sequence(tx, self._origin))
-        names = replace(names, needed=old.needed | needed)
+        if (plan.moved or plan.deleted) and fleet_uses(tx, V0_9):
+            plan = self._put_moves_in_table(tx, project_id, plan)
+        old, size = names_in(tx, project_id), 0
+        names = self._names_of(tx, project_id, plan, renames)
         names = replace(
             names, has_parts=old.has_parts or (is_large(names) and fleet_uses(tx, V0_9))
         )
@@ -317,7 +371,7 @@ class PlanHome:
         )
         plan = replace(plan, version=version, is_cut_evenly=fleet_uses(tx, V0_9))
         size += storage.save(tx, StoredPlan(project_id=project_id, plan=plan, closes_since=since))
-        names = replace(names, quiet=(version, old.edited_at) if only_for is not None else (0, 0))
+        names = replace(names, quiet=(version, old.edited_at) if is_quiet else (0, 0))
         logged = log.append(tx, self._origin, NetworkNames, (project_id,), without_parts(names))
         return plan, size + len(logged or b"")
 
@@ -327,6 +381,9 @@ class PlanHome:
         digest, old = digest_of(plan), find_names(reader, project_id)
         joins = {join.site: join for join in self._joins(reader, project_id)}
         earlier = (each for each in digests_in(old) if each != digest)
+        moved_at = [move.version for move in plan.moved.values()]
+        if not (old and old.last_move) and (any_news := places.any_news(reader, project_id)):
+            moved_at.append(any_news.version)
         names = NetworkNames(
             sequence=plan.version,
             project_id=project_id,
@@ -342,8 +399,7 @@ class PlanHome:
             port_sites=moves.sites_in(self._homes.topology, plan),
             has_parts=bool(old and old.has_parts),
             quiet=old.quiet if old else (0, 0),
-            needed=old.needed if old else {},
-            last_move=max([old.last_move if old else 0, *(m.version for m in plan.moved.values())]),
+            last_move=max([old.last_move if old else 0, *moved_at]),
         )
         if renames or (old and old.has_renamed):
             network_names = {network.id: network.name for network in plan.all(Network)}

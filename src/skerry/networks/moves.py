@@ -1,10 +1,10 @@
 """A region's decisions about ports that follow their servers. Nothing here does any I/O.
 
 A site freezes a free port, and offers it in each of its statements. In one transaction, the region
-passes the port's address and allowance to the new site, and writes the port into the plan. Each of
-the two sites then takes that plan and its own blocks in one transaction, which drops or stores the
-port. The plan says where the port is until its site says that it has been deleted. It then keeps
-the port's id, so that no site's backup brings the port back.
+passes the port's address and allowance to the new site, and notes where the port is (`places.py`).
+Each of the two sites then takes that news and its own blocks in one transaction, which drops or
+stores the port. The note stays until the port's site says that it has been deleted. The region
+then keeps the port's id, so that no site's backup brings the port back.
 """
 
 from collections.abc import Iterable
@@ -13,7 +13,7 @@ from uuid import UUID
 import msgspec
 from msgspec.structs import replace
 
-from skerry.models.plans import Join, MovedPort, Plan, Spans
+from skerry.models.plans import Join, MovedPort, Moves, Plan, Spans
 from skerry.models.ports import Port
 from skerry.models.servers import site_number_of
 from skerry.net.topology import Topology
@@ -24,17 +24,20 @@ from skerry.networks.blocks.grants import with_blocks
 from skerry.networks.blocks.holding import span_of
 from skerry.networks.protocol import Statement
 
-# This comes on top of the room for a plan's groups and networks.
+# Of a plan that 0.8.0 must read. This comes on top of the room for its groups and networks.
 MAX_MOVED_BYTES = edits.MAX_PLAN_BYTES // 2
-# How many deletions of moved ports a plan remembers. Their ids take 72 kB.
+# How many deletions of a project's moved ports its region remembers.
 MAX_DELETED = 4000
 
 
-def without_deleted(topology: Topology, plan: Plan, site: str, deleted: dict[str, int]) -> Plan:
-    """Nor with those that have gone with a retired site."""
-    kept = {key: each for key, each in plan.moved.items() if is_served(topology, each.site)}
-    gone = (k for k, each in kept.items() if (each.site, each.version) == (site, deleted.get(k)))
-    return with_deleted(replace(plan, moved=kept), map(packed, gone))
+def in_plan(plan: Plan) -> Moves:
+    return {**{str(UUID(bytes=each)): None for each in plan.deleted}, **plan.moved}
+
+
+def with_news(plan: Plan, news: Moves) -> Plan:
+    moved = {key: move for key, move in news.items() if move}
+    deleted = (packed(key) for key in news if key not in moved)
+    return with_deleted(replace(plan, moved=plan.moved | moved), deleted)
 
 
 def with_deleted(plan: Plan, packed_ids: Iterable[bytes]) -> Plan:
@@ -49,43 +52,41 @@ def packed(port_id: str) -> bytes:
     return UUID(port_id).bytes
 
 
-def with_moves(
-    topology: Topology, plan: Plan, joins: dict[str, Join], statement: Statement, version: int
-) -> Plan:
+def decide(
+    topology: Topology,
+    plan: Plan,
+    known: Moves,
+    joins: dict[str, Join],
+    statement: Statement,
+    version: int,
+) -> Moves:
     """For a statement that was made from the site's present blocks. It changes `joins`."""
-    site, kept = statement.join.site, dict(plan.moved)
-    plan = replace(plan, moved=kept)
+    site, news = statement.join.site, Moves()
+    for key, brought_at in statement.deleted.items():
+        if (last := known.get(key)) and (last.site, last.version) == (site, brought_at):
+            news[key] = None
+    if not statement.leaving:
+        return news
     # Even if all stay, so that a late copy of this statement cannot move what has been thawed.
     joins[site] = with_blocks(joins[site], joins[site].blocks, after=joins[site])
     usable = edits.usable(plan).keys() - plan.closing.keys()
+    is_full = len(msgspec.msgpack.encode(plan.moved)) > MAX_MOVED_BYTES
     for each in statement.leaving:
-        port, known = each.port, kept.get(each.port.id)
-        is_its_own = site == (known.site if known else first_site(topology, port.id))
+        port, last = each.port, known.get(each.port.id)
+        is_its_own = site == (last.site if last else first_site(topology, port.id))
         is_sound = port.can_follow and not port.floating and usable >= {*port.names, *port.needs}
-        has_place = each.site != site and is_served(topology, each.site) and has_room(plan, port)
+        has_place = each.site != site and is_served(topology, each.site) and not is_full
         is_held = has_address(joins[site], port) and allowance_of(joins[site], "port") > 0
         if is_its_own and is_sound and has_place and is_held:
             _hand_over(joins, site, each)
-            kept[port.id] = replace(each, version=version)
-    return plan
-
-
-def has_room(plan: Plan, port: Port) -> bool:
-    others = [each for each in plan.moved.values() if each.port.id != port.id]
-    return len(msgspec.msgpack.encode((others, port))) <= MAX_MOVED_BYTES
+            news[port.id] = replace(each, version=version)
+    return news
 
 
 def sites_in(topology: Topology, plan: Plan) -> tuple[str, ...]:
-    """Those that have a moved port, or made one, and so are asked about it."""
+    """Those that have one of its moved ports, or made one, and so are asked about it."""
     pairs = ((each.site, first_site(topology, port_id)) for port_id, each in plan.moved.items())
     return tuple(sorted({site for pair in pairs for site in pair if site}))
-
-
-def parties(topology: Topology, old: dict[str, MovedPort], new: dict[str, MovedPort]) -> set[str]:
-    """The sites that store, or are asked about, a port that has moved or gone between those."""
-    changed = [key for key in old.keys() | new.keys() if old.get(key) != new.get(key)]
-    sites = {moved[key].site for key in changed for moved in (old, new) if key in moved}
-    return sites | set(filter(None, (first_site(topology, key) for key in changed)))
 
 
 def first_site(topology: Topology, port_id: str) -> str | None:

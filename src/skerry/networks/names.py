@@ -15,7 +15,7 @@ from skerry.mapper import Reader, replace
 from skerry.models.plans import MARK_BYTES, NamesPart, NetworkNames
 
 PARTS = 32
-_TABLES = ("groups", "networks", "network_names", "needed")
+_TABLES = ("groups", "networks", "network_names")
 # Of those tables and the marks, in one record.
 LARGEST_WHOLE_BYTES = 1500
 

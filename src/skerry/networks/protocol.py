@@ -5,14 +5,15 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from skerry.mapper import Procedure
-from skerry.models.plans import Allowed, Blocks, Counts, Join, MovedPort, Plan
+from skerry.models.plans import Allowed, Blocks, Counts, Join, MovedPort, Moves, Plan
+from skerry.models.ports import Trail
 from skerry.net.rpc import Method
 from skerry.networks.edits import Edit
 from skerry.networks.pieces import Parcel
 
 MAX_BLOCK_WANTS = 64
 # In one reading.
-MAX_MAPS = 64
+MAX_MAPS, MAX_PROJECTS = 64, 200
 
 
 class Clearance(Struct, frozen=True):
@@ -133,6 +134,8 @@ class Statement(Struct, frozen=True):
     deleted: dict[str, int] = {}
     # As in a Change.
     held: bytes | None = None
+    # Earlier answers to this statement have brought the moves up to this version.
+    moves_after: int = 0
 
 
 class Standing(Struct, frozen=True):
@@ -151,6 +154,9 @@ class Standing(Struct, frozen=True):
     has_decided: bool
     # With one, `plan` is only the head.
     parcel: Parcel | None = None
+    # Of its ports, up to that version. None while plans still have them.
+    moves: Moves | None = None
+    moved_at: int = 0
 
 
 class Readiness(Struct, frozen=True, omit_defaults=True):
@@ -172,6 +178,14 @@ class Inquiry(Struct, frozen=True):
 CHANGE = Procedure[Change, Changed | Awaited]("networks.change", Change, Changed | Awaited)
 REOPEN = Procedure[Inquiry, None]("networks.reopen", Inquiry, None)
 STATE = Procedure[Statement, Standing]("networks.state", Statement, Standing)
+# It takes a token, a project and a port, and gives no trail for one that has been deleted. An admin
+# may name no project. It writes nothing, but its answer waits for the trustees.
+PLACE = Procedure[tuple[str, str, str], dict[str, Trail | None]](
+    "networks.place", tuple[str, str, str], dict[str, Trail | None]
+)
+# Those of these projects whose ports have left or reached the asking site.
+Projects = Annotated[list[str], Meta(max_length=MAX_PROJECTS)]
+MOVED_AT = Procedure[Projects, list[str]]("networks.moved_at", Projects, list[str])
 # These take a token and a project. The first also takes the names of the pieces that are held.
 PIECES = Method[tuple[str, str, bytes], tuple[Plan, Parcel]](
     "networks.pieces", tuple[str, str, bytes], tuple[Plan, Parcel]
@@ -207,5 +221,7 @@ RECALL = Method[Recall, Holding]("networks.recall", Recall, Holding)
 RECALL_BLOCKS = Method[BlockRecall, Full | None]("networks.recall_blocks", BlockRecall, Full | None)
 # At a site's leader, from its own nodes: join this project.
 JOIN = Method[str, None]("networks.join", str, None)
-# At a site's node, from its API workers: whether it may be able to reach this region.
+# The same: hear of its moves up to this version.
+HEAR_MOVES = Method[tuple[str, int], None]("networks.hear_moves", tuple[str, int], None)
+# At a site's node, from its API workers: whether it may be able to reach this group.
 REACHES = Method[str, bool]("networks.reaches", str, bool)

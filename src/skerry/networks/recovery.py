@@ -23,18 +23,19 @@ from skerry.models.plans import (
     Plan,
     PlanCopy,
     PlanLoss,
+    PortNews,
     Share,
     StoredPlan,
 )
-from skerry.models.ports import PortRow
+from skerry.models.ports import PortRow, Trail
 from skerry.net.rpc import regions
-from skerry.networks import lost_moves, moves, remains, storage
+from skerry.networks import lost_moves, moves, places, remains, storage
 from skerry.networks.allowances import highest
 from skerry.networks.blocks import holding
 from skerry.networks.blocks.grants import apart_from, with_blocks
 from skerry.networks.names import find_names
 from skerry.networks.pieces import PARCEL_BYTES, Parcel, Pieces, head_of
-from skerry.networks.shares import as_join, deleted_at, names_in
+from skerry.networks.shares import as_join, deleted_at
 from skerry.recovery import DEPOSITS, Deposits, Found, Resource, Taking, recover
 from skerry.runtime.batches import until_full
 from skerry.runtime.errors import Unavailable
@@ -50,6 +51,7 @@ class _Held(msgspec.Struct, frozen=True, array_like=True):
     """All that a site knows of a project."""
 
     join: Join
+    # If its join has heard of moves, the site's trails stand in for the plan's moved ports.
     copy: Plan | None
     # False if it has gone back, and has not heard from the region since.
     is_sure: bool
@@ -87,10 +89,10 @@ def with_ports_placed(
     homes: Homes, tx: Transaction, project_id: str, joins: list[Join], version: int
 ) -> Plan | None:
     """The last step of a project's recovery, if that is due. Its caller must store the plan."""
-    stored, names = storage.load(tx, project_id), names_in(tx, project_id)
+    stored = storage.load(tx, project_id)
     if (found := _found_moves(tx, homes.group, stored)) is None:
         return None
-    found = moves.with_deleted(found, map(moves.packed, remains.deleted_ports(found, names)))
+    found = lost_moves.latest(found, Plan(moved=places.every_move(tx, project_id)))
     plan = replace(_vouched(tx, homes.group, stored), moved=found.moved, deleted=found.deleted)
     by_site = {join.site: join for join in joins}
     plan = lost_moves.placed(homes.topology, project_id, plan, by_site, version)
@@ -140,7 +142,11 @@ def serve_shares(homes: Homes, require_all_known: Callable[[Reader], None]) -> N
             join = replace(join, arrived=tuple(MovedPort(row.port, site) for row in others))
             newest = max((row.id for row in rows if row.revision <= reader.restored_at), default="")
         rank = (copy.version if copy else 0, is_sure, newest)
-        deleted = tuple(map(moves.packed, deleted_at(reader, site, copy)))
+        deleted = tuple(map(moves.packed, deleted_at(reader, share)))
+        if share.moved_at:
+            trails = reader.query(Trail).where(project_id=share.project_id)
+            moved = {t.id: MovedPort(t.port, t.site, t.version) for t in trails if t.port}
+            copy = replace(copy or Plan(), moved=moved)
         return _Held(
             replace(join, blocks=blocks, doubted=doubted, rank=rank), copy, is_sure, deleted
         )
@@ -199,7 +205,7 @@ def recover_plans(homes: Homes, deposits: Deposits) -> None:
         return [site.name for site in homes.topology.served_sites() if may_have_any]
 
     storage.deposit_pieces(deposits)
-    deposits.add(StoredPlan, Join, PlanLoss, salvage=_salvage)
+    deposits.add(StoredPlan, Join, PortNews, PlanLoss, salvage=_salvage)
     recover(homes, PLANS, every_site, collect, _merge, after=DEPOSITS)
 
 
@@ -218,7 +224,9 @@ def _merge(tx: Transaction, site: str, held: _Held) -> None:
     require_restored(tx)
     said, project_id = replace(held.join, site=site), held.join.project_id
     copy = held.copy or Plan()
-    _take_copy(tx, project_id, copy, moves.with_deleted(copy, held.deleted), is_sealed=False)
+    moved = moves.with_deleted(copy, held.deleted)
+    as_sent = replace(copy, moved={}) if said.moved_at else copy
+    _take_copy(tx, project_id, as_sent, moved, is_sealed=False)
     known = tx.get(Join, project_id, site) or said
     later, earlier = (said, known) if said.turn >= known.turn else (known, said)
     tx.put(
@@ -226,7 +234,8 @@ def _merge(tx: Transaction, site: str, held: _Held) -> None:
         granted=highest(known.granted, said.granted),
         returned=highest(known.returned, said.returned),
         doubted=said.doubted,
-        arrived=said.arrived,
+        arrived=(*said.arrived, *(each for each in moved.moved.values() if each.site == site)),
+        moved_at=max(said.moved_at, copy.version),
         rank=said.rank,
     )
 
@@ -234,7 +243,7 @@ def _merge(tx: Transaction, site: str, held: _Held) -> None:
 def _forget_blocks(tx: Transaction, project_id: str) -> None:
     """Before the first site's word. Every site is asked, and one that says nothing holds none."""
     for join in tx.query(Join).where(project_id=project_id).all():
-        tx.put(with_blocks(join, {}, after=join), doubted={}, arrived=())
+        tx.put(with_blocks(join, {}, after=join), doubted={}, arrived=(), moved_at=0)
 
 
 def _take_copy(tx: Transaction, project_id: str, copy: Plan, moved: Plan, is_sealed: bool) -> None:

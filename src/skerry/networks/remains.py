@@ -1,6 +1,6 @@
 """Making the best of outdated copies of a plan, by what the directory says of its latest version.
 
-The directory has a mark for each item and moved port, and for each switch that is on. That cannot
+The directory has a mark for each item, and for each switch that is on. That cannot
 bring one back, but it shows what has been removed or switched off. One more for each network covers
 all that a new port takes from it. Nothing here does any I/O.
 """
@@ -38,6 +38,7 @@ def marks_of(plan: Plan, roomy: Iterable[str] = ()) -> bytes:
         for switch in ("", *_SWITCHES)
         if not switch or getattr(item, switch, False)
     )
+    # A region of 0.8.0 takes a moved port with no mark for a deleted one.
     others = map(_mark_of, (*plan.moved, *((key, "roomy") for key in roomy)))
     return b"".join((*of_items, *others, *_marks_for_ports(plan).values()))
 
@@ -50,13 +51,6 @@ def gives_same_ports(old: Plan, names: NetworkNames, network_ids: Iterable[str])
     """Whether no later edit bears on a new port of those networks, or on what its guest is told."""
     own, marks = _marks_for_ports(old), _marks_in(names)
     return all(own.get(network_id) in marks for network_id in network_ids)
-
-
-def deleted_ports(old: Plan, names: NetworkNames) -> list[str]:
-    """Of its moved ports. The directory has yet to hear of a move that is later than its last."""
-    marks = _marks_in(names)
-    heard = (key for key, move in old.moved.items() if move.version <= names.last_move)
-    return [key for key in heard if _mark_of(key) not in marks]
 
 
 def trimmed(old: Plan, names: NetworkNames) -> Plan:

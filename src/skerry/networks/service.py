@@ -66,17 +66,15 @@ class Networks:
         within_s: float = 2 * STEP_S,
         if_any: Callable[[NetworkNames], object] = bool,
         may_be_old: bool = True,
-        with_moves: bool = False,
     ) -> Plan:
         """As recent as `names`. Only a cut site gives its last copy, and the reply says so.
 
-        It may be empty if the names fail `if_any`, which spares asking the region. Its moved
-        ports may be older, unless it is asked for `with_moves`.
+        It may be empty if the names fail `if_any`, which spares asking the region.
         """
         caller.require("reader", project_id)
         names = self.names(project_id)
         held = self._held.newest(project_id)
-        version = names.sequence if with_moves else names.edited_at
+        version = names.edited_at
         if held and 0 < version <= held.version:
             return held
         # A deletion counts only once no restore could undo it.

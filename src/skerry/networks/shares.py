@@ -17,7 +17,7 @@ from skerry.models.plans import (
     Share,
     Use,
 )
-from skerry.models.ports import PortRow
+from skerry.models.ports import PortRow, Trail
 from skerry.networks.allowances import has_room, with_more
 from skerry.networks.names import find_names
 from skerry.networks.protocol import Readiness
@@ -32,6 +32,7 @@ def as_join(share: Share, site: str) -> Join:
     """Without the allowances that it was granted, which only the region decides."""
     join = Join(project_id=share.project_id, site=site, turn=share.turn, returned=share.returned)
     join = replace(join, blocks=share.blocks, blocks_version=share.blocks_version)
+    join = replace(join, moved_at=share.moved_at)
     return replace(join, is_joined=share.joined_at > 0, has_ports=share.ports_at > 0)
 
 
@@ -112,10 +113,22 @@ def thaw(tx: Transaction, project_id: str, port_ids: Set[str]) -> None:
         tx.put(share, leaving={i: site for i, site in share.leaving.items() if i not in port_ids})
 
 
-def deleted_at(reader: Reader, site: str, copy: Plan | None) -> dict[str, int]:
-    """The ports that have moved to the site and are gone, each with the version that brought it."""
-    own = (each for each in (copy.moved.values() if copy else ()) if each.site == site)
-    return {each.port.id: each.version for each in own if not reader.row(PortRow, each.port.id)}
+def note_gone(tx: Transaction, project_id: str, port_id: str) -> None:
+    """If it had moved here, the region must hear that."""
+    if (trail := tx.get(Trail, port_id)) and trail.is_here:
+        share = share_of(tx, project_id)
+        tx.put(share, gone=share.gone | {port_id: trail.version})
+
+
+def deleted_at(reader: Reader, share: Share) -> dict[str, int]:
+    """After a restore, a host may have brought one back."""
+    return {key: at for key, at in share.gone.items() if not reader.row(PortRow, key)}
+
+
+def moves_heard(reader: Reader, project_id: str) -> int:
+    """A plan comes with every earlier move."""
+    copy = reader.get(PlanCopy, project_id)
+    return max(share_of(reader, project_id).moved_at, copy.plan.version if copy else 0)
 
 
 def hold(tx: Transaction, project_id: str, holder_id: str, old: Set[str], new: Set[str]) -> None:

@@ -5,15 +5,15 @@ from collections.abc import Callable
 from skerry.mapper import Transaction, replace
 from skerry.models.far_ports import BlockMap
 from skerry.models.formats import V0_9, fleet_uses
-from skerry.models.plans import Blocks, Plan, PlanCopy, SeenPlan, Use
-from skerry.networks import edits, shares
+from skerry.models.plans import Blocks, Moves, Plan, PlanCopy, SeenPlan, Share, Use
+from skerry.networks import edits, moves, shares
 from skerry.networks.allowances import highest
 from skerry.networks.blocks import spans
 from skerry.networks.peers import tie_wholly_to
 from skerry.networks.protocol import Standing, Statement
 
-# It stores and drops a project's moved ports, given the old copy and the new one.
-Settle = Callable[[Transaction, str, Plan, Plan], None]
+# It stores and drops a project's moved ports. It is told if those moves are all that there are.
+Settle = Callable[[Transaction, str, Moves, bool], None]
 
 
 def take(statement: Statement, standing: Standing, settle: Settle, tx: Transaction) -> None:
@@ -22,10 +22,11 @@ def take(statement: Statement, standing: Standing, settle: Settle, tx: Transacti
     copy = shares.copy_of(tx, project_id)
     if plan and copy and plan.version < copy.version != statement.version:
         return  # Another leader has stored a later answer meanwhile.
-    if plan and any(each.site == said.site for each in plan.moved.values()):
+    news, is_whole = _news(tx, statement, standing)
+    if any(each and each.site == said.site for each in news.values()):
         shares.join(tx, project_id, for_ports=True)
     before, old = shares.share_of(tx, project_id), tx.get(PlanCopy, project_id)
-    seen = old.plan if old else Plan()
+    moved_at = max(before.moved_at, standing.moved_at)
     has_left = before.turn == turn and not before.joined_at
     # Another leader may have stored later peers, which nobody would tell the site again.
     is_latest = plan is not None or copy is None or copy.version == statement.version
@@ -34,15 +35,17 @@ def take(statement: Statement, standing: Standing, settle: Settle, tx: Transacti
         tie_wholly_to(tx, project_id, set() if has_left else set(standing.peers))
     if has_left:
         tx.delete(BlockMap(project_id=project_id, holders={}))
-        settle(tx, project_id, seen, Plan())
+        settle(tx, project_id, news if moved_at else {}, is_whole or not moved_at)
         tx.delete(before)
+        if moved_at:
+            tx.put(Share(project_id=project_id, turn=turn, confirmed=turn, moved_at=moved_at))
         tx.delete(PlanCopy(project_id=project_id, plan=Plan()))
         if copy:
             # Plain servers may need it in a cut that begins now. If not, the Follower drops it.
             tx.put(SeenPlan(project_id=project_id, plan=copy))
         return
     share = replace(before, confirmed=max(before.confirmed, turn), overdrawn=standing.overdrawn)
-    share = replace(share, spent=standing.spent)
+    share = replace(share, spent=standing.spent, moved_at=moved_at)
     if (join := standing.join).blocks_version > share.blocks_version:
         blocks = _less_returns(join.blocks, said.blocks, before.blocks)
         share = replace(share, blocks=blocks, blocks_version=join.blocks_version)
@@ -59,12 +62,26 @@ def take(statement: Statement, standing: Standing, settle: Settle, tx: Transacti
         for item_id in _changed(old.plan, plan) if old else ():
             if uses.where(item_id=item_id).first():
                 shares.look_again(tx, project_id, item_id)
-        settle(tx, project_id, seen, plan)
+    if standing.has_decided:
+        told = (key for key, at in statement.deleted.items() if before.gone.get(key) == at)
+        news = dict.fromkeys(told) | news
+    if news or is_whole or before.leaving:
+        settle(tx, project_id, news, is_whole)
     if before.confirmed < tx.restored_at:
         # What a backup froze may since have been thawed, and be a server's.
         shares.thaw(tx, project_id, before.leaving.keys())
     elif standing.has_decided and join.blocks_version > before.blocks_version:
         shares.thaw(tx, project_id, {each.port.id for each in statement.leaving})
+
+
+def _news(tx: Transaction, statement: Statement, standing: Standing) -> tuple[Moves, bool]:
+    """With whether that is all that the site should know."""
+    if standing.moves is None:
+        return moves.in_plan(standing.plan or Plan()), standing.plan is not None
+    share = shares.share_of(tx, statement.join.project_id)
+    if standing.moved_at < share.moved_at and share.confirmed >= tx.restored_at:
+        return {}, False  # Another leader has stored a later answer meanwhile.
+    return standing.moves, not statement.join.moved_at
 
 
 def _less_returns(granted: Blocks, said: Blocks, held: Blocks) -> Blocks:

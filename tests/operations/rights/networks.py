@@ -6,6 +6,7 @@ RIGHTS = {
     "networks.reopen": NODES | USER,
     "networks.pieces": NODES | USER,
     "networks.joins": NODES | USER,
+    "networks.place": NODES | USER,
     "networks.prepare": NODES | USER,
     "networks.find_holder": NODES | USER,
     "networks.relabel": NODES | USER,
@@ -21,6 +22,7 @@ RIGHTS = {
     # A peer's own replica has whatever this would lend.
     "networks.lend": {"other site", "peer"},
     "networks.peers": SITES,
+    "networks.moved_at": SITES,
     "networks.maps": SITES,
     "networks.share_parcels": REGIONS,
     # A site is shown a project's ports only if its region has named the two as peers.
@@ -30,6 +32,7 @@ RIGHTS = {
     # Inside one site.
     "compute.want_all_far_ports": PEER,
     "networks.join": PEER,
+    "networks.hear_moves": PEER,
     "networks.reaches": PEER,
     "compute.set_outlets": PEER,
     "compute.keep_outlets": PEER,

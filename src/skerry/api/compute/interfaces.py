@@ -68,7 +68,9 @@ async def attach(call: Call) -> Response:
     nic = NicOrder(port_id=sent.port_id) if sent.port_id else nic
 
     async def attempt() -> Server:
-        await sites.site_for(call.services, call.request, server.project_id, [nic], server.site)
+        asking = call.services, call.request, server.project_id
+        _, far_ports = await sites.site_for(*asking, [nic], server.site)
+        await whereabouts.bring(*asking, list(far_ports), server.site)
         version = call.services.networks.names(server.project_id).edited_at
         return await change_ports(call, orders.Attach(server.id, nic, version))
 

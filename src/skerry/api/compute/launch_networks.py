@@ -2,7 +2,7 @@
 
 from skerry.api.compute.calls import Call
 from skerry.api.compute.fields import Fields, Key, ip_address
-from skerry.api.network import groups, model, port_changes, sites
+from skerry.api.network import groups, model, port_changes, sites, whereabouts
 from skerry.compute.launching.nearness import first_choices, project_sites
 from skerry.compute.orders import LaunchOrder
 from skerry.mapper import replace
@@ -44,15 +44,18 @@ async def resolved(call: Call, order: LaunchOrder, given_groups: list[str]) -> L
     """With what the site needs to know of its names, and with any site that its NICs require."""
     services, request = call.services, call.request
     project_id, site, keys = request.caller.project_id, order.site, await _keys(call, given_groups)
+    far_ports: dict[str, str] = {}
     try:
         for server_id in filter(None, (model.server_id_of(nic.port_id) for nic in order.nics)):
             await port_changes.server_with_port(services, request, server_id)
             raise Conflict(f"Port {model.port_id_of(server_id)} is still in use.")
         if order.nics:
-            site = await sites.site_for(services, request, project_id, order.nics, site)
+            site, far_ports = await sites.site_for(services, request, project_id, order.nics, site)
+        if far_ports:
+            far_ports = await whereabouts.keep_for_launch(services, request, far_ports, site)
     except NotFound as error:
         raise Invalid(error.message) from None
-    known = _known(call, keys)
+    known = _known(call, keys, far_ports)
     if not (known.groups or order.nics):
         return order
     own = [] if site else project_sites(services.homes, project_id)
@@ -62,9 +65,13 @@ async def resolved(call: Call, order: LaunchOrder, given_groups: list[str]) -> L
     return replace(order, site=site, known=known)
 
 
-async def with_names(call: Call, order: LaunchOrder, given_groups: list[str]) -> LaunchOrder:
-    """The same, for one that may go to any site."""
-    return replace(order, known=_known(call, await _keys(call, given_groups)))
+async def for_a_search(
+    call: Call, order: LaunchOrder, given_groups: list[str], ports: dict[str, str]
+) -> LaunchOrder:
+    """The same, for one that may go to any site. Its ports are at those."""
+    keys, has_key = await _keys(call, given_groups), order.idempotency_key is not None
+    await whereabouts.keep_for_launch(call.services, call.request, ports, None, has_key)
+    return replace(order, known=_known(call, keys, ports))
 
 
 async def _keys(call: Call, given_groups: list[str]) -> list[str]:
@@ -76,10 +83,10 @@ async def _keys(call: Call, given_groups: list[str]) -> list[str]:
     return keys
 
 
-def _known(call: Call, keys: list[str]) -> KnownNames:
+def _known(call: Call, keys: list[str], promised: dict[str, str]) -> KnownNames:
     names = call.services.networks.names(call.request.caller.project_id)
     own = {key: names.groups.get(key, "") for key in keys if key not in FIXED_GROUPS}
-    return KnownNames(names.project_id, names.edited_at, own)
+    return KnownNames(names.project_id, names.edited_at, own, promised)
 
 
 def hinted_sites(call: Call, order: LaunchOrder) -> list[str]:

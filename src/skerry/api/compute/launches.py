@@ -38,6 +38,7 @@ from skerry.compute.orders import Launched, LaunchOrder
 from skerry.mapper import replace
 from skerry.models.filters import DEFAULT_GROUP, FIXED_GROUPS
 from skerry.models.formats import V0_9, fleet_uses
+from skerry.models.servers import reservation_of
 from skerry.runtime.errors import (
     Conflict,
     Forbidden,
@@ -181,16 +182,19 @@ async def _launch(call: Call, order: LaunchOrder, named: tuple[_SecurityGroup, .
     attempt = partial(_send_with_networks, call, order, site, given)
     if not site and launch_networks.is_only_drawn_by_ports(call, order):
         attempt = partial(_send_with_ports, call, order, given)
-    return await whereabouts.chasing(call.services, call.request, attempt)
+    own = reservation_of(call.request.id)
+    return await whereabouts.chasing(
+        call.services, call.request, attempt, lambda launched: launched.reservation_id == own
+    )
 
 
 async def _send_with_ports(call: Call, order: LaunchOrder, given: list[str]) -> Launched:
     """It tries its first port's site, which needs no region, and then searches for room.
 
-    So a repeat may have landed as either kind of launch, if its port has ever moved.
+    So a repeat may have landed as either kind of launch, if its port says so.
     """
     services, request = call.services, call.request
-    ports = [nic.port_id for nic in order.nics if nic.port_id]
+    ports, may_have_searched = [nic.port_id for nic in order.nics if nic.port_id], False
 
     async def first_answer(*sites: str | None) -> Launched | None:
         for site in sites:
@@ -200,9 +204,10 @@ async def _send_with_ports(call: Call, order: LaunchOrder, given: list[str]) -> 
                     return first
         return None
 
-    may_have_searched = order.idempotency_key and await whereabouts.known_trail(
-        services, request, ports[0]
-    )
+    with suppress(NotFound, Unavailable):  # The launch then meets that too.
+        if order.idempotency_key:
+            _, row, _ = await whereabouts.find(services, request, ports[0])
+            may_have_searched = row.port.has_been_sought
     if may_have_searched and (first := await first_answer(None)):
         return first
     try:
@@ -210,9 +215,10 @@ async def _send_with_ports(call: Call, order: LaunchOrder, given: list[str]) -> 
             return await _send_with_networks(call, order, None, given)
         except (NoCapacity, OverQuota) as refusal:
             is_of_one_site = isinstance(refusal, NoCapacity) or refusal.details.get("reserves")
-            if not (is_of_one_site and await whereabouts.can_all_leave(services, request, ports)):
+            places = is_of_one_site and await whereabouts.if_all_can_leave(services, request, ports)
+            if not places:
                 raise
-        return await _search_with_ports(call, order, given, ports)
+        return await _search_with_ports(call, order, given, places)
     except (Invalid, Conflict):
         with suppress(Unavailable):  # Or a cut would turn every mistaken launch into a 503.
             if first := await first_answer(launch_networks.site_for_repeats(call, order), None):
@@ -221,25 +227,18 @@ async def _send_with_ports(call: Call, order: LaunchOrder, given: list[str]) -> 
 
 
 async def _search_with_ports(
-    call: Call, order: LaunchOrder, given: list[str], ports: list[str]
+    call: Call, order: LaunchOrder, given: list[str], ports: dict[str, str]
 ) -> Launched:
-    """As any launch with no site does. A site that would take it asks for its ports."""
+    """As any launch with no site does. The site that takes it fetches its ports."""
     services, request = call.services, call.request
     if not fleet_uses(services.homes.local, V0_9):
         raise Unavailable(
             "The site of its port cannot take the launch, and no other can be sought until the "
             "fleet's upgrade has ended. Nothing was created. Name a zone, or try again later."
         )
-    order, hinted = await launch_networks.with_names(call, order, given), list[str]()
-    while True:
-        attempt = partial(services.compute.launch, request.caller, order, request.id, b"", hinted)
-        try:
-            return await services.networks.when_ready(request.caller, "", attempt)
-        except Invalid as refusal:
-            if not (site := refusal.details.get("needs_ports_at")):
-                raise
-        await whereabouts.bring(services, request, request.caller.project_id, ports, site)
-        hinted = [site]
+    order = await launch_networks.for_a_search(call, order, given, ports)
+    attempt = partial(services.compute.launch, request.caller, order, request.id)
+    return await services.networks.when_ready(request.caller, "", attempt)
 
 
 async def _send_with_networks(

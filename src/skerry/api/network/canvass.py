@@ -29,7 +29,7 @@ FIRST_LOOK_S = 1.5
 
 
 class Leads(dict[str, dict[str, int]]):
-    """Sites to ask, each with the version that it must have of some projects' plans."""
+    """Sites to ask, each with the version up to which it must have heard of projects' moves."""
 
     def follow(self, topology: Topology, trail: Trail) -> bool:
         """Whether that is news."""
@@ -207,7 +207,7 @@ class Canvass:
         if asked and self._asked_at is None:
             self._asked_at = self._homes.runtime.clock.monotonic()
         await asyncio.gather(*(ask(site) for site in asked if site not in self._silent))
-        if self._silent and not self._may_lack_sites:
+        if self._silent & asked.keys() and not self._may_lack_sites:
             raise Unavailable(
                 f"Cannot ask {some_of(sorted(self._silent))} for its ports and floating addresses. "
                 "Try again later, or narrow the search to another site's network, port or server."

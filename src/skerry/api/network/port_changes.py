@@ -70,7 +70,9 @@ async def create(services: Services, request: Request) -> Response:
     hints = body.availability_zone_hints
     hinted = await known_hints(services, (hints,) if isinstance(hints, str) else hints)
     try:
-        site = await sites.site_for(services, request, project_id, [nic], next(iter(hinted), None))
+        site, _ = await sites.site_for(
+            services, request, project_id, [nic], next(iter(hinted), None)
+        )
     except NotFound:
         raise edits.not_found(Network.noun(), body.network_id) from None
     site = site or await sites.site_for_new_port(services, request, project_id, nic)

@@ -7,7 +7,7 @@ match is unavailable, finding nothing on a first page is a 503.
 
 import asyncio
 import heapq
-from collections.abc import Iterator
+from collections.abc import Awaitable, Iterator
 from functools import partial
 from itertools import groupby
 
@@ -192,11 +192,14 @@ class _Search:
         runs = []
         for project_id in [None] if scan.ids else sites.projects_listed(self._request):
             asked = replace(scan, project_id=project_id)
+
+            def read(leads: Leads, asked: Scan = asked) -> Awaitable[list[Found]]:
+                return self._canvass.scan(leads, PORTS, asked)
+
             if scan.ids:
-                leads = await whereabouts.leads_to(self._services, self._request, scan.ids)
+                answers = await whereabouts.seeking(self._services, self._request, scan.ids, read)
             else:
-                leads = Leads({site: {} for site in await self._sites(project_id)})
-            answers = await self._canvass.scan(leads, PORTS, asked)
+                answers = await read(Leads({site: {} for site in await self._sites(project_id)}))
             owner, steps = self._request.caller.project_id, self._first_matches(answers)
             runs.append(Run(await homes.runtime.long_work.collect(owner, steps)))
             runs += [Run([], found.reached) for found in answers]

@@ -83,12 +83,12 @@ async def site_for(
     project_id: str,
     nics: Sequence[NicOrder],
     site: str | None,
-) -> str | None:
-    """That of a site's own network among them, or of the first port. Other ports are moved there.
+) -> tuple[str | None, dict[str, str]]:
+    """That of a site's own network among them, or of the first port. None if any site would do.
 
-    None if any site would do.
+    It also gives the ports that seem to be elsewhere, with their sites.
     """
-    far_ports = []
+    far_ports = {}
     for nic in sorted(nics, key=lambda nic: bool(nic.port_id)):
         what = f"Port {nic.port_id}" if nic.port_id else f"Network {nic.network_id}"
         if nic.port_id:
@@ -100,10 +100,8 @@ async def site_for(
         if found and (site := site or found) != found:
             if not nic.port_id:
                 raise Invalid(f"{what} is at {found}, not at {site}. Nothing was done.")
-            far_ports.append(nic.port_id)
-    if site and far_ports:
-        await whereabouts.bring(services, request, project_id, far_ports, site)
-    return site
+            far_ports[nic.port_id] = found
+    return site, far_ports
 
 
 def hinted_sites(

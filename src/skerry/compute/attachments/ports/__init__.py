@@ -7,7 +7,7 @@ from typing import NamedTuple
 from skerry.compute.agents.protocol import Blueprint
 from skerry.compute.attachments.addresses.network import network_of
 from skerry.compute.attachments.interface import SiteFacts
-from skerry.compute.attachments.ports import making, memberships, rows, ways_out
+from skerry.compute.attachments.ports import making, memberships, promises, rows, ways_out
 from skerry.compute.attachments.ports.checks import check as check
 from skerry.compute.attachments.ports.recovery import recover as recover
 from skerry.compute.orders import LaunchOrder
@@ -41,10 +41,10 @@ def offer(
     if (known := order.known) is None:
         return None
     with shares.naming(site.settings.site):
+        if known.promised:
+            nics = tuple(nic for nic in order.nics if nic.port_id not in known.promised)
+            order = replace(order, nics=nics)
         nics = order.nics
-        if order.site is None and not all(tx.row(PortRow, n.port_id) for n in nics if n.port_id):
-            message = "The launch has found room, but its ports are elsewhere. Nothing was done."
-            raise Invalid(message, needs_ports_at=site.settings.site)
         plan = making.plan_for(tx, known.project_id, nics, known.version) if nics else None
         own, is_sure = memberships.for_launch(tx, known)
         groups = {name: name for name in order.security_groups if name in FIXED_GROUPS} | own
@@ -103,13 +103,16 @@ def _lack(order: LaunchOrder, plan: Plan, network_id: str, count: int) -> Lack:
     return Lack(network_id, least=order.min_count * each + named, most=count * each + named)
 
 
-def free_port(reader: Reader, site: SiteFacts, project_id: str, port_id: str) -> PortRow:
-    """One that a server can be given."""
-    row = reader.get(PortRow, port_id)
+def free_port(
+    tx: Transaction, site: SiteFacts, project_id: str, port_id: str, request_id: str = ""
+) -> PortRow:
+    """One that a server can be given. It may be promised to that request."""
+    row = tx.get(PortRow, port_id)
     if row is None or row.project_id != project_id:
-        doubts.require_not_moved(reader, site.settings.site, port_id, project_id)
+        doubts.require_not_moved(tx, site.settings.site, port_id, project_id)
         raise Invalid(f"Port {port_id} could not be found. Nothing was done.")
-    doubts.require_still_here(reader, row)
+    doubts.require_still_here(tx, row)
+    promises.require_none(tx, port_id, request_id)
     if row.server_id:
         raise Conflict(f"Port {port_id} is still in use. Nothing was done.")
     if not row.port.address:

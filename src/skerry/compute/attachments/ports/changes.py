@@ -1,5 +1,6 @@
 """The transactions that make, change and delete a site's ports, and give them to servers."""
 
+from contextlib import suppress
 from ipaddress import IPv4Network
 
 from msgspec import UNSET
@@ -13,6 +14,7 @@ from skerry.compute.attachments.ports import (
     memberships,
     moving,
     orders,
+    promises,
     rows,
     ways_out,
 )
@@ -33,10 +35,16 @@ from skerry.models.servers import Server
 from skerry.net.rpc import any_node
 from skerry.networks import shares, subnets
 from skerry.networks.protocol import Lack, Readiness
-from skerry.runtime.errors import Conflict, Forbidden, Invalid, NotFound
+from skerry.runtime.errors import Conflict, Forbidden, Invalid, NoCapacity, NotFound
 
 _TAKE_NICS = ("ACTIVE", "SHUTOFF", "PAUSED")
-_TAKE_MORE = (orders.MakePort, orders.MovePort, orders.MakeFloating, orders.Attach)
+_TAKE_MORE = (
+    orders.MakePort,
+    orders.MovePort,
+    orders.PromisePorts,
+    orders.MakeFloating,
+    orders.Attach,
+)
 
 
 def serve_changes(homes: Homes, tokens: Tokens) -> None:
@@ -51,10 +59,14 @@ def serve_changes(homes: Homes, tokens: Tokens) -> None:
             case orders.MakePort():
                 return _make(tx, site, caller, order)
             case orders.MovePort():
-                owner = own_row(tx, site, caller, PortRow, order.port_id).project_id
-                row = ports.free_port(tx, site, owner, order.port_id)
-                moving.freeze(tx, row, homes.site, order.site)
+                asked_for = order.port_id, order.request_id
+                owner = own_row(tx, site, caller, PortRow, *asked_for).project_id
+                moving.freeze(
+                    tx, ports.free_port(tx, site, owner, *asked_for), homes.site, order.site
+                )
                 return Done()
+            case orders.PromisePorts() | orders.EndPromises():
+                return _promise(tx, site, caller, order)
             case orders.EditPort():
                 row = own_row(tx, site, caller, PortRow, order.port_id)
                 return _edit(tx, site, row, order.fields)
@@ -96,6 +108,27 @@ def _make(tx: Transaction, site: SiteFacts, caller: Caller, order: orders.MakePo
         fields = replace(fields, groups=(DEFAULT_GROUP,))
     port = making.finished(tx, project_id, _with_fields(tx, site, project_id, port, fields))
     return Done(rows.put_port(tx, project_id, port))
+
+
+def _promise(
+    tx: Transaction,
+    site: SiteFacts,
+    caller: Caller,
+    order: orders.PromisePorts | orders.EndPromises,
+) -> Done:
+    caller.require("member")
+    for port_id in order.port_ids:
+        if isinstance(order, orders.EndPromises):
+            row = tx.get(PortRow, port_id)
+            if row and row.project_id == caller.project_id:
+                promises.end(tx, port_id, order.request_id)
+            continue
+        row = ports.free_port(tx, site, caller.project_id, port_id, order.request_id)
+        moving.require_can_follow(row, site.settings.site, order.site or "another site")
+        promises.make(tx, port_id, order.request_id)
+        if order.has_key and not order.site:
+            rows.put_port(tx, row.project_id, replace(row.port, has_been_sought=True))
+    return Done()
 
 
 def _draft(tx: Transaction, site: SiteFacts, project_id: str, nic: NicOrder, version: int) -> Port:
@@ -160,7 +193,15 @@ def _require_takes_nics(tx: Transaction, caller: Caller, server: Server) -> None
         raise Conflict(f"The host of instance {server.id} gives no guest a NIC. Nothing was done.")
 
 
-def attach(tx: Transaction, site: SiteFacts, server: Server, nic: NicOrder, version: int) -> Server:
+def attach(
+    tx: Transaction,
+    site: SiteFacts,
+    server: Server,
+    nic: NicOrder,
+    version: int,
+    is_late: bool = False,
+) -> Server:
+    """A late one can no longer be refused, so it makes do with its host's shared outlet."""
     if len(server.ports) + bool(server.address) >= MAX_NICS:
         raise Invalid(f"A server has at most {MAX_NICS} NICs. Nothing was done.")
     if nic.port_id:
@@ -170,7 +211,8 @@ def attach(tx: Transaction, site: SiteFacts, server: Server, nic: NicOrder, vers
         raise shares.unready(Readiness(server.project_id), message, Invalid, tries=1)
     else:
         port = memberships.new_port_in(port, memberships.for_next_nic(server))
-    ways_out.secure(tx, server, server.host or "", [port])
+    with suppress(*[NoCapacity] * is_late):
+        ways_out.secure(tx, server, server.host or "", [port])
     if not server.has_nic:
         server = memberships.put_first_port_in(tx, server, {})
     return replace(server, ports=(*server.ports, ports.attach(tx, server, port)))

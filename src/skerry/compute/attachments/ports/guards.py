@@ -5,11 +5,12 @@ from typing import TypeVar
 from msgspec import UNSET
 
 from skerry.compute.attachments.interface import SiteFacts
+from skerry.compute.attachments.ports import promises
 from skerry.compute.attachments.ports.orders import Labels
 from skerry.compute.servers.edits import require_enforcing_host
 from skerry.compute.site.settings import require_current
 from skerry.directory import Caller
-from skerry.mapper import Reader, Transaction, replace
+from skerry.mapper import Transaction, replace
 from skerry.models.ports import Floating, FloatingRow, Port, PortRow
 from skerry.models.servers import Server
 from skerry.networks import doubts, edits
@@ -18,15 +19,19 @@ R = TypeVar("R", PortRow, FloatingRow)
 T = TypeVar("T", Port, Floating)
 
 
-def own_row(reader: Reader, site: SiteFacts, caller: Caller, kind: type[R], row_id: str) -> R:
-    row = reader.get(kind, row_id)
+def own_row(
+    tx: Transaction, site: SiteFacts, caller: Caller, kind: type[R], row_id: str, request: str = ""
+) -> R:
+    """A port may be promised to that request."""
+    row = tx.get(kind, row_id)
     if row is None or not caller.has("reader", row.project_id):
         if kind is PortRow:
-            doubts.require_not_moved(reader, site.settings.site, row_id, project_seen_by(caller))
+            doubts.require_not_moved(tx, site.settings.site, row_id, project_seen_by(caller))
         raise edits.not_found(kind.schema.name.replace("_", " "), row_id)
     caller.require("member", row.project_id)
     if isinstance(row, PortRow):
-        doubts.require_still_here(reader, row)
+        doubts.require_still_here(tx, row)
+        promises.require_none(tx, row_id, request)
     return row
 
 

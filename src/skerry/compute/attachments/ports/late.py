@@ -1,9 +1,10 @@
-"""A launch that lacks only an address is accepted, and its host is told to build it afterwards.
+"""A launch that lacks only an address or a far port is accepted, and its host is told afterwards.
 
-So a site's first launch on a network does not wait for the project's region. It is done only while
-the address is all but sure to come (journal/design/late-addresses.md).
+So it waits for no region. It is done only while the NIC is all but sure to come
+(journal/design/late-addresses.md, moved-ports.md).
 """
 
+import asyncio
 from contextlib import suppress
 from functools import partial
 
@@ -11,7 +12,7 @@ import msgspec
 
 from skerry.compute import attachments, claims
 from skerry.compute.attachments.interface import SiteFacts
-from skerry.compute.attachments.ports import changes, making, rows
+from skerry.compute.attachments.ports import changes, making, orders, promises, rows
 from skerry.compute.orders import LaunchOrder
 from skerry.compute.site.settings import reconciled_settings, require_all_known
 from skerry.compute.steps.boot import CREATING
@@ -21,9 +22,10 @@ from skerry.identity import Tokens
 from skerry.mapper import Homes, RecordChange, Transaction, replace
 from skerry.models.formats import V0_9, fleet_uses
 from skerry.models.hosts import Host
-from skerry.models.ports import LateNic
+from skerry.models.ports import LateNic, PortRow
 from skerry.models.servers import Server
-from skerry.networks import protocol, remains, shares
+from skerry.networks import edits, protocol, remains, shares
+from skerry.networks.asking import STEP_S
 from skerry.networks.blocks.grants import ROOMY
 from skerry.networks.protocol import Lack, Readiness
 from skerry.runtime.backoff import Backoff
@@ -47,25 +49,42 @@ class LateNics:
         readiness = refusal.details.get("readiness", {})
         if not (isinstance(readiness.get("needs_room_for"), dict) and len(order.nics) == 1):
             return False
-        nic, project_id, rpc = order.nics[0], readiness["project_id"], self._homes.rpc
+        nic, project_id = order.nics[0], readiness["project_id"]
         names, share = shares.names_in(tx, project_id), shares.share_of(tx, project_id)
         if nic.address or share.spent or not remains.is_roomy(names, nic.network_id):
             return False
         needs_outlet = host.real_guests and names.has_routers
         if needs_outlet and len(making.site_addresses(tx, site, count=ROOMY)) < ROOMY:
             return False
-        region = project_region(self._homes.topology, project_id)
-        is_cut = rpc.is_majority(region, rpc.is_down) or rpc.is_out_of_reach(region)
-        return not is_cut and fleet_uses(tx, V0_9)
+        return self._may_reach_region(project_id) and fleet_uses(tx, V0_9)
+
+    def _may_reach_region(self, project_id: str) -> bool:
+        rpc, region = self._homes.rpc, project_region(self._homes.topology, project_id)
+        return not (rpc.is_majority(region, rpc.is_down) or rpc.is_out_of_reach(region))
 
     def add(self, tx: Transaction, server: Server, order: LaunchOrder, token: str) -> None:
         assert order.known is not None
+        promised, site = order.known.promised, self._homes.site
+        if set(promised.values()) - {site} and not self._may_reach_region(server.project_id):
+            raise Unavailable(
+                f"{site} cannot reach the project's region, so no port can move there. "
+                "Nothing was created."
+            )
+        for port_id in promised:
+            promises.make(tx, port_id, server.request_id, is_accepted=True)
+            shares.join(tx, server.project_id, for_ports=True)
         late = LateNic(
             server_id=server.id,
             project_id=server.project_id,
-            nic=order.nics[0],
+            nics={
+                n: nic
+                for n, nic in enumerate(order.nics)
+                if nic.port_id in promised or not promised
+            },
             version=order.known.version,
             token=self._tokens.seal(token),
+            request_id=server.request_id,
+            promised=promised,
         )
         tx.add(late)
 
@@ -85,12 +104,13 @@ class LateNics:
     async def _see_to(self, late: LateNic) -> None:
         homes, now = self._homes, self._homes.runtime.clock.monotonic
         ends_at, backoff = now() + GIVE_UP_AFTER_S, Backoff(homes.runtime.random, 0.05, 2.0)
-        readiness = Readiness(late.project_id, True, Lack(late.nic.network_id))
+        lack = None if late.promised else Lack(late.nics[0].network_id)
+        readiness, places = Readiness(late.project_id, True, lack), dict(late.promised)
         while homes.is_leader and homes.local.row(LateNic, late.server_id):
             try:
-                await self._try(late, readiness)
+                await self._try(late, readiness, places)
             except SkerryError as error:
-                if needed := error.details.get("readiness"):
+                if lack and (needed := error.details.get("readiness")):
                     readiness = msgspec.convert(needed, Readiness)
                 may_pass = isinstance(error, Unavailable | Overloaded | OutcomeUnknown)
                 if not may_pass or now() > ends_at:
@@ -99,15 +119,36 @@ class LateNics:
                 await backoff.pause()
         self._busy.remove(late.server_id)
 
-    async def _try(self, late: LateNic, readiness: Readiness) -> None:
+    async def _try(self, late: LateNic, readiness: Readiness, places: dict[str, str]) -> None:
         homes = self._homes
         if (token := self._tokens.recall(late.token)) is None:
             raise Refused("Its site's nodes have had new keys since the launch.")
+        away = [port_id for port_id in places if not homes.local.row(PortRow, port_id)]
+        pulls = (self._pull(token, late.request_id, port_id, places) for port_id in away)
+        failures = list(filter(None, await asyncio.gather(*pulls, return_exceptions=True)))
         asked = token, readiness, TIMEOUT_S
-        lack = await homes.rpc.call_group(homes.site, protocol.PREPARE, asked, TIMEOUT_S)
-        if lack and homes.local.row(Server, late.server_id):
-            raise Unavailable(lack)
+        if away or not places:  # Even after a failure, as the port may have left a silent site.
+            lack = await homes.rpc.call_group(homes.site, protocol.PREPARE, asked, TIMEOUT_S)
+            if lack and homes.local.row(Server, late.server_id):
+                raise Unavailable(lack)
+        if away := [port_id for port_id in away if not homes.local.row(PortRow, port_id)]:
+            stays = Unavailable(f"Port {away[0]} could not leave {places[away[0]]}.")
+            raise failures[0] if failures else stays
         await homes.write_now(partial(self._finish, late, ""))
+
+    async def _pull(
+        self, token: str, request_id: str, port_id: str, places: dict[str, str]
+    ) -> None:
+        """It returns once the port's site has heard the region's decision."""
+        homes, site = self._homes, places[port_id]
+        if site != homes.site:
+            with suppress(Unavailable):  # It is frozen already, or has left.
+                order = orders.MovePort(port_id, homes.site, request_id)
+                await homes.write(site, orders.CHANGE, (token, order), STEP_S)
+        found = await homes.read(site, orders.PORTS, orders.Scan(token, ids=(port_id,)), STEP_S)
+        if not (found.ports or found.trails or site == homes.site):
+            raise edits.not_found("port", port_id)
+        places.update((trail.id, trail.site) for trail in found.trails)
 
     def _finish(self, late: LateNic, failure: str, tx: Transaction) -> None:
         """A restore may bring back the row of a server that a host has built since."""
@@ -117,6 +158,8 @@ class LateNics:
         server = tx.get(Server, late.server_id)
         is_due = tx.row(LateNic, late.server_id) and server and server.task == CREATING.task
         tx.delete(late)
+        for port_id in late.promised:
+            promises.end(tx, port_id, late.request_id)
         if not (is_due and server and server.host):
             return
         if (claim := claims.claim_on(tx, server.host, server.id)).guest:
@@ -126,8 +169,11 @@ class LateNics:
         if failure:
             claims.release(tx, claim)
             server = replace(attachments.release(tx, server), host=None)
-            server = in_error(tx, server, f"It could not be given an address. {failure}")
+            server = in_error(tx, server, f"It could not be given its port or address. {failure}")
         else:
-            server = changes.attach(tx, site, server, late.nic, late.version)
+            for place, nic in sorted(late.nics.items()):
+                server = changes.attach(tx, site, server, nic, late.version, is_late=True)
+                *others, new = server.ports
+                server = replace(server, ports=(*others[:place], new, *others[place:]))
             claims.instruct(tx, claim, guest_of(server, CREATING.operation, "running"))
         rows.save_server(tx, server)

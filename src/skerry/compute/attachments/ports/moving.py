@@ -1,14 +1,13 @@
 """A site's part in moving a free port to its server's site. `networks/moves.py` has the rules."""
 
-from uuid import UUID
-
-from skerry.compute.attachments.ports import rows
+from skerry.compute.attachments.ports import promises, rows
 from skerry.compute.attachments.ports.making import port_at
 from skerry.compute.attachments.ports.recovery import drop
 from skerry.mapper import Transaction, replace
-from skerry.models.plans import Plan
+from skerry.models.deletions import RecalledDelete
+from skerry.models.plans import Moves
 from skerry.models.ports import Port, PortRow, Trail
-from skerry.networks import moves, shares
+from skerry.networks import shares
 from skerry.networks.blocks.holding import covers
 from skerry.runtime.errors import Conflict, Invalid
 
@@ -31,40 +30,48 @@ def require_can_follow(row: PortRow, here: str, site: str) -> None:
 def freeze(tx: Transaction, row: PortRow, here: str, site: str) -> None:
     """The site's leader then offers it to the region, until that has answered."""
     require_can_follow(row, here, site)
-    if not moves.has_room(shares.confirmed_copy(tx, row.project_id), row.port):
-        raise Conflict(
-            "Too many of the project's ports have left the sites that made them. Nothing was "
-            f"done. Make the port with the availability_zone_hints {site}."
-        )
+    promises.end(tx, row.id)
     share = shares.share_of(tx, row.project_id)
     tx.put(share, leaving=share.leaving | {row.id: site}, turn=tx.revision)
 
 
-def settle(site: str, tx: Transaction, project_id: str, old: Plan, plan: Plan) -> None:
-    """Make the site's ports agree with a new copy of the plan."""
+def settle(site: str, tx: Transaction, project_id: str, news: Moves, is_whole: bool) -> None:
+    """Make the site's ports agree with what the region says of them."""
     share = shares.share_of(tx, project_id)
-    deleted = {str(UUID(bytes=each)) for each in {*plan.deleted} - {*old.deleted}}
-    for port_id in sorted(deleted | (old.moved.keys() - plan.moved.keys())):
-        if (trail := tx.get(Trail, port_id)) and trail.project_id == project_id:
-            tx.delete(trail)
-        if (revived := tx.get(PortRow, port_id)) and revived.project_id == project_id:
-            drop(tx, revived)
-    for port_id, moved in plan.moved.items():
-        if moved == old.moved.get(port_id):
+    if is_whole:
+        news = {trail.id: None for trail in tx.query(Trail).where(project_id=project_id)} | news
+    for port_id, moved in news.items():
+        row, trail = tx.get(PortRow, port_id), tx.get(Trail, port_id)
+        if any(each and each.project_id != project_id for each in (row, trail)):
             continue
-        port, row = moved.port, tx.get(PortRow, port_id)
-        if row and row.project_id != project_id:
-            continue
-        tx.put(moved.trail(project_id), is_here=moved.site == site)
-        if not covers(share, port):
+        if moved is None:
+            if trail:
+                tx.delete(trail)
             if row:
                 drop(tx, row)
-        elif moved.site == site:
-            _receive(tx, project_id, port, port_id in share.leaving)
+            if is_whole and tx.restored_at and not tx.row(RecalledDelete, port_id):
+                tx.put(RecalledDelete(server_id=port_id))  # A host may yet tell of it.
+            continue
+        new = replace(moved.trail(project_id), is_here=moved.site == site, port=moved.port)
+        if not trail or replace(trail, revision=0) != new:
+            tx.put(new)
+        if not trail or (trail.site, trail.version) != (moved.site, moved.version):
+            if not covers(share, moved.port):
+                if row:
+                    drop(tx, row)
+            elif moved.site == site:
+                _receive(tx, project_id, moved.port, port_id in share.leaving)
     # It may have moved and been deleted while this site heard nothing.
     for row in filter(None, (tx.get(PortRow, port_id) for port_id in share.leaving)):
         if not covers(share, row.port):
             drop(tx, row)
+    share = shares.share_of(tx, project_id)
+    gone = {key: at for key, at in share.gone.items() if key not in news}
+    for port_id, moved in news.items():
+        if moved and moved.site == site and not tx.row(PortRow, port_id):
+            gone[port_id] = moved.version
+    if gone != share.gone:
+        tx.put(share, gone=gone)
 
 
 def _receive(tx: Transaction, project_id: str, port: Port, was_frozen: bool) -> None:

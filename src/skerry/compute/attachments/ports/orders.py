@@ -5,6 +5,7 @@ from typing import Annotated
 import zstandard
 from msgspec import UNSET, DecodeError, Meta, Struct, UnsetType, msgpack
 
+from skerry.compute.limits import MAX_NICS
 from skerry.mapper import Procedure
 from skerry.models.directory import Name, Text
 from skerry.models.plans import Counts, Tags
@@ -54,6 +55,21 @@ class MakePort(Struct, frozen=True, tag=True):
 class MovePort(Struct, frozen=True, tag=True):
     port_id: str
     site: Name
+    # Of the launch that it was promised to, if any.
+    request_id: str = ""
+
+
+class PromisePorts(Struct, frozen=True, tag=True):
+    port_ids: Annotated[tuple[str, ...], Meta(max_length=MAX_NICS)]
+    request_id: Name
+    # None if the launch searches for one.
+    site: Name | None
+    has_key: bool = False
+
+
+class EndPromises(Struct, frozen=True, tag=True):
+    port_ids: Annotated[tuple[str, ...], Meta(max_length=MAX_NICS)]
+    request_id: Name
 
 
 class MakeFloating(Struct, frozen=True, tag=True):
@@ -104,6 +120,8 @@ class SetFirstGroups(Struct, frozen=True, tag=True):
 PortOrder = (
     MakePort
     | MovePort
+    | PromisePorts
+    | EndPromises
     | MakeFloating
     | EditPort
     | EditFloating
@@ -163,7 +181,7 @@ class Scan(Struct, frozen=True, omit_defaults=True):
     limit: Annotated[int, Meta(ge=1, le=1001)] = 1000
     # The ports whose floating addresses are sought.
     port_ids: Annotated[tuple[str, ...], Meta(max_length=200)] = ()
-    # By project: the version of its plan that has brought a port to the asked site.
+    # By project: the version of a move that has brought a port to the asked site.
     versions: dict[str, int] = {}
     # It is answered only once none of these ports is frozen.
     awaited: Annotated[tuple[str, ...], Meta(max_length=1001)] = ()
@@ -181,7 +199,7 @@ class Found(Struct, frozen=True):
     reached: str | None = None
     # The other sites to which such ports have moved.
     trails: list[Trail] = []
-    # By project: that of the site's copy of the plan, if one project's ports were asked for.
+    # By project: up to which the site has heard of moves, if one project's ports were asked for.
     versions: dict[str, int] = {}
     # Those of the ports that may have left, and have been changed or deleted elsewhere since.
     frozen: tuple[str, ...] = ()

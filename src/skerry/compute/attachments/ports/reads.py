@@ -2,24 +2,26 @@
 
 import asyncio
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from typing import TypeVar
 
-from skerry.compute.attachments.ports import orders
+from skerry.compute.attachments.ports import orders, promises
 from skerry.compute.attachments.ports.guards import project_seen_by
 from skerry.compute.attachments.ports.orders import Bound, Found, PortDetails, Scan
 from skerry.compute.site.settings import require_all_known
 from skerry.identity import Tokens
 from skerry.mapper import Homes, Lagging, Reader, encode_record, replace
-from skerry.models.plans import Counts, PlanCopy
+from skerry.models.plans import Counts
 from skerry.models.ports import FloatingRow, PortRow, Trail
 from skerry.models.servers import Server
 from skerry.net.channel import encode
 from skerry.net.rpc import any_node
 from skerry.networks import doubts, ids
-from skerry.networks.asking import PAUSE_S
-from skerry.networks.shares import share_of
+from skerry.networks.protocol import HEAR_MOVES
+from skerry.networks.shares import moves_heard, share_of
 from skerry.runtime.batches import until_full
+from skerry.runtime.errors import SkerryError
 
 R = TypeVar("R", PortRow, FloatingRow, Trail)
 
@@ -35,43 +37,74 @@ def serve_reads(homes: Homes, tokens: Tokens) -> None:
     scan = partial(_scan, homes.site, tokens)
     own_network = ids.site_network_id(homes.topology.group(homes.site).number)
 
+    def require_moves_heard(reader: Reader, project_id: str, version: int) -> None:
+        """Nothing else tells a site that a port has come to it."""
+
+        async def until_heard() -> None:
+            with suppress(SkerryError):
+                await homes.rpc.call_group(
+                    homes.site, HEAR_MOVES, (project_id, version), MOVE_WAIT_S
+                )
+                await homes.sync()
+
+        if moves_heard(reader, project_id) < version:
+            raise Lagging(doubts.not_heard(homes.site), until_heard)
+
     def require_settled(reader: Reader, awaits: Callable[[Reader], bool]) -> None:
         async def until_settled() -> None:
-            for _ in range(int(MOVE_WAIT_S / PAUSE_S)):
-                if awaits(homes.local):
-                    await asyncio.sleep(PAUSE_S)
+            for _ in range(int(MOVE_WAIT_S / promises.LOOK_EVERY_S)):
+                if not awaits(homes.local):
+                    return
+                await asyncio.sleep(promises.LOOK_EVERY_S)
 
         if awaits(reader):
             raise Lagging(doubts.not_heard(homes.site), until_settled)
+
+    def frozen_among(reader: Reader, rows: list[PortRow]) -> tuple[str, ...]:
+        """A promised one may have a server at another site already."""
+        now_ms, free = homes.runtime.clock.wall() * 1000, [r for r in rows if not r.server_id]
+        leaving = {key: share_of(reader, key).leaving for key in {row.project_id for row in free}}
+        return tuple(
+            row.id
+            for row in free
+            if row.id in leaving[row.project_id] or promises.holder_of(reader, row.id, now_ms)
+        )
+
+    def awaits_move(reader: Reader, asked: Scan) -> bool:
+        named = (reader.get(PortRow, each) for each in asked.ids + asked.awaited)
+        return bool(frozen_among(reader, list(filter(None, named))))
 
     def may_miss_a_port(asked: Scan, reader: Reader) -> bool:
         if not reader.restored_at or set(asked.network_ids) == {own_network}:
             return False
         if not asked.ids:
-            return doubts.may_have_missed_moves(reader, homes.site, asked.project_id)
+            return doubts.may_have_missed_moves(reader, asked.project_id)
         caller, rows = tokens.check(asked.token), (reader.get(PortRow, each) for each in asked.ids)
         has_all = all(row and caller.has("reader", row.project_id) for row in rows)
         seen = project_seen_by(caller)
-        return not has_all and doubts.may_have_missed_moves(reader, homes.site, seen)
+        return not has_all and doubts.may_have_missed_moves(reader, seen)
 
     def trails(reader: Reader, asked: Scan) -> tuple[list[Trail], str | None]:
         """Of each network, the latest that leads to each other site."""
         found, reached = scan(reader, Trail, replace(asked, needles=(), limit=MAX_ROWS_READ))
-        require_settled(reader, lambda now: _awaits_move(now, asked) or may_miss_a_port(asked, now))
+        for project_id, version in asked.versions.items():
+            require_moves_heard(reader, project_id, version)
+        require_settled(reader, lambda now: awaits_move(now, asked) or may_miss_a_port(asked, now))
         away = sorted((each for each in found if not each.is_here), key=lambda each: each.version)
-        return list({(each.network_id, each.site): each for each in away}.values()), reached
+        latest = {(each.network_id, each.site): each for each in away}
+        return [replace(each, port=None) for each in latest.values()], reached
 
     def ports(reader: Reader, asked: Scan) -> Found:
         rows, reached = scan(reader, PortRow, asked)
         require_settled(reader, partial(_may_any_be_gone, [row.id for row in rows]))
         moved, last_trail = trails(reader, asked)
-        copy = reader.get(PlanCopy, asked.project_id or "")
-        versions = {copy.project_id: copy.plan.version} if copy else {}
+        heard = moves_heard(reader, key := asked.project_id or "")
+        versions = {key: heard} if heard else {}
 
         def answer(some: list[PortRow], last: str | None) -> Found:
             ends = sorted(filter(None, (last, reached, last_trail)), reverse=asked.is_descending)
             shown = [(row, is_active(reader, row)) for row in some]
-            end, frozen = next(iter(ends), None), _frozen(reader, some)
+            end, frozen = next(iter(ends), None), frozen_among(reader, some)
             return Found(shown, reached=end, trails=moved, versions=versions, frozen=frozen)
 
         return page(reader, asked, list(map(_bare, rows)) if asked.is_bare else rows, answer)
@@ -132,24 +165,11 @@ def _bare(row: PortRow) -> PortRow:
     return replace(row, port=replace(row.port, name="", description="", tags=()))
 
 
-def _awaits_move(reader: Reader, scan: Scan) -> bool:
-    for project_id, version in scan.versions.items():
-        if not ((copy := reader.get(PlanCopy, project_id)) and copy.plan.version >= version):
-            return True
-    named = (reader.get(PortRow, each) for each in scan.ids + scan.awaited)
-    return bool(_frozen(reader, list(filter(None, named))))
-
-
 def _may_any_be_gone(port_ids: list[str], reader: Reader) -> bool:
     rows = (reader.get(PortRow, each) for each in port_ids if reader.restored_at)
     return any(
         doubts.may_be_gone(reader, share_of(reader, row.project_id), row) for row in rows if row
     )
-
-
-def _frozen(reader: Reader, rows: list[PortRow]) -> tuple[str, ...]:
-    leaving = {key: share_of(reader, key).leaving for key in {row.project_id for row in rows}}
-    return tuple(row.id for row in rows if row.id in leaving[row.project_id])
 
 
 def _scan(

@@ -13,9 +13,9 @@ from skerry.compute.attachments.ports.making import port_at
 from skerry.mapper import Transaction, replace
 from skerry.models.deletions import RecalledDelete
 from skerry.models.hosts import Address, Guest
-from skerry.models.ports import Floating, FloatingRow, Outlet, Port, PortRow
+from skerry.models.ports import Floating, FloatingRow, Outlet, Port, PortRow, Trail
 from skerry.models.servers import Server
-from skerry.networks import moves, shares
+from skerry.networks import shares
 from skerry.networks.blocks.holding import covers, surely_held
 
 
@@ -61,12 +61,11 @@ def take_back_free_port(tx: Transaction, noted: PortRow) -> None:
 
 
 def _region_knows_more(tx: Transaction, noted: PortRow) -> bool:
-    """It has since moved, and was changed or deleted at another site, which told no host here."""
-    if (plan := shares.copy_of(tx, noted.project_id)) is None:
-        return False  # `moving.settle` decides when the plan comes.
-    if moved := plan.moved.get(noted.id):
-        return moved.port.updated_at > noted.port.updated_at
-    return moves.packed(noted.id) in plan.deleted
+    """It has since moved, and was changed at another site, which told no host here."""
+    if shares.copy_of(tx, noted.project_id) is None:
+        return False  # `moving.settle` decides when the region has answered.
+    trail = tx.get(Trail, noted.id)
+    return bool(trail and trail.port and trail.port.updated_at > noted.port.updated_at)
 
 
 def take_back_free_floating(tx: Transaction, noted: FloatingRow) -> None:

@@ -18,9 +18,9 @@ from skerry.compute.attachments.ports.memberships import (
 from skerry.compute.site.settings import SERVERS, holder_of_later_record
 from skerry.mapper import Transaction, replace
 from skerry.models.plans import ChangedItem, Plan, Use
-from skerry.models.ports import FloatingRow, Port, PortRow
+from skerry.models.ports import FloatingRow, Port, PortRow, Trail
 from skerry.models.servers import Fault, Server, site_number_of
-from skerry.networks import edits, moves, shares
+from skerry.networks import edits, shares
 from skerry.networks.blocks.holding import covers
 
 HOLDERS_AT_ONCE = 50
@@ -35,7 +35,7 @@ def relabel(site_number: int, tx: Transaction, changed: ChangedItem, plan: Plan)
     for use in batch:
         row = tx.get(PortRow, use.holder_id)
         server = tx.get(Server, row.server_id if row else use.holder_id)
-        if row and not (covers(share, row.port) and _can_be_found(site_number, plan, row.id)):
+        if row and not (covers(share, row.port) and _can_be_found(tx, site_number, row.id)):
             _change_port(tx, row, None)
         elif not is_gone:
             _rename(tx, row or server, key, plan)
@@ -52,10 +52,9 @@ def relabel(site_number: int, tx: Transaction, changed: ChangedItem, plan: Plan)
     return True
 
 
-def _can_be_found(site_number: int, plan: Plan, port_id: str) -> bool:
-    """A moved port leaves the plan only once it has been deleted."""
-    is_own = site_number_of(port_id) == site_number
-    return port_id in plan.moved or (is_own and moves.packed(port_id) not in plan.deleted)
+def _can_be_found(tx: Transaction, site_number: int, port_id: str) -> bool:
+    """A moved port loses its trail only once it has been deleted."""
+    return site_number_of(port_id) == site_number or tx.row(Trail, port_id) is not None
 
 
 def _rename(tx: Transaction, holder: PortRow | Server | None, key: str, plan: Plan) -> None:

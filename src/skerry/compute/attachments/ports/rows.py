@@ -2,6 +2,7 @@
 
 from ipaddress import IPv4Address
 
+from skerry.compute.attachments.ports import promises
 from skerry.compute.restores import keepsakes
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.deletions import GonePort
@@ -40,6 +41,8 @@ def delete_port(tx: Transaction, row: PortRow) -> None:
     if port.is_lasting:
         shares.count(tx, row.project_id, "port", -1)
         shares.thaw(tx, row.project_id, {port.id})
+        shares.note_gone(tx, row.project_id, port.id)
+        promises.end(tx, port.id)
         tx.put(GonePort(id=port.id))
     shares.hold(tx, row.project_id, port.id, uses_of(port), set())
     tx.delete(row)
