@@ -159,3 +159,24 @@ What stands in the way:
 | Seconds that the machine waited for its host's CPU | 44; 6; 217 | 3; 170; 82 |
 
 In the run with 305 ms every kind of call was slow. The host's waits do not prove the cause, since two runs with longer waits were fast.
+
+## 100 sites on one machine, against 0.8.0
+
+`15844470` and 0.8.0 took turns in the same way, on seed 77124. 0.8.0 looked overloaded in two of its runs, so the ratio is no general gain.
+
+| | 0.8.0 | Now |
+|---|---|---|
+| Launch p50, ms | 164; 12.9; 299 | 7.9; 6.3; 7.7 |
+| Launch p99, ms | 6,568; 420; 8,604 | 114; 84; 143 |
+| Calls that failed | 3,426; 0; 8,229 | 0; 0; 0 |
+| The fleet's cores | 22.6; 22.4; 22.9 | 21.2; 21.1; 22.0 |
+
+## Questions at 1,000 sites with hubs
+
+No amount of calls now adds a link, new work passes one door, and 700 of the sites can be hubs. None of that has run beyond a small lab.
+
+1. Do links and dials stay flat once launches begin, and what do the detours cost the tail and the regions?
+2. What do site nodes spend their time on while projects are made, and at the peak? The run now keeps profiles.
+3. Does a tenth of the sites' cut, a lost region or a dead index node start a storm?
+
+About 44 machines of 8 cores hold the fleet, as hubs have fewer processes, and eight the load.
