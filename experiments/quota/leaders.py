@@ -14,7 +14,7 @@ from skerry.mapper import Postponed
 from skerry.models.quota import Ledger
 from skerry.models.size import Size
 from skerry.quota.holder import Holder
-from skerry.quota.mail import MAX_UNREAD
+from skerry.quota.mail import MAX_UNREAD, is_skipped
 from skerry.runtime.errors import OverQuota, Refused
 from skerry.runtime.strain import LATE_S
 
@@ -66,8 +66,8 @@ class Leader:
         waited_s = self._clock.now - self._urgent[0][0] if self._urgent else 0.0
         return waited_s if waited_s > LATE_S else 0.0
 
-    def hear(self, job, is_urgent: bool) -> None:
-        (self._urgent if is_urgent else self._other).append((self._clock.now, job))
+    def hear(self, job, envelope, is_urgent: bool) -> None:
+        (self._urgent if is_urgent else self._other).append((self._clock.now, job, envelope))
         if not self._is_running:
             self._serve()
 
@@ -84,6 +84,9 @@ class Leader:
         while self._wakes or self.unread:
             if (wait_s := max(self.free_at, self.stalled_until) - self._clock.now) > 1e-9:
                 return self._clock.later(wait_s, self._serve)
+            now, urgent = self._clock.now, self._urgent
+            while urgent and is_skipped(urgent[0][2], now - urgent[0][0], len(urgent)):
+                urgent.popleft()
             self._turns += 1
             is_others_turn = self._turns % 4 == 3 and self._other
             queue = self._other if is_others_turn else self._urgent or self._other
@@ -187,7 +190,7 @@ class TimedRun(Run):
 
     def _receive(self, name: str, sender: str, envelope, is_urgent: bool) -> None:
         job = partial(super()._receive, name, sender, envelope, is_urgent)
-        self.leaders.of[name].hear(job, is_urgent)
+        self.leaders.of[name].hear(job, envelope, is_urgent)
 
     def _wake(self, name: str) -> None:
         self.leaders.of[name].wake(self.project, partial(super()._wake, name))

@@ -61,7 +61,8 @@ class Model(refusals.Model):
         self.start = State(*self.start[:2], depot, 1, left=(2, changes, elections))
 
     def check(self, state):
-        for waiter, at_b in zip(self._values[state.line].waiters, state.worst, strict=True):
+        waiters = self._values[state.line].waiters.values()
+        for waiter, at_b in zip(waiters, state.worst, strict=True):
             if isinstance(waiter.refusal, OverQuota) and 1 + at_b < LIMIT:
                 raise Broken(FALSE, waiter.refusal)
 
@@ -93,7 +94,7 @@ class Model(refusals.Model):
 
     def _notes(self, state):
         number, (line, relayed) = self._values.number, self._values[state.depot]
-        if wants := [Want(w.ticket, ONE, 1, 1) for w in self._values[state.line].waiters]:
+        if wants := [Want(ticket, ONE, 1, 1) for ticket in self._values[state.line].waiters]:
             position = Position(0, NOTHING, NOTHING, ONE, 0.0, None, True, wants=wants)
             yield ("a asks",), state, number(("a", position))
         if line.waiters:
@@ -134,7 +135,8 @@ class Model(refusals.Model):
         elif isinstance(note, Verdict):
             # With a silent site to name, it passes on even a verdict that refuses nothing.
             sent = line.judge(replace(note, silent=["c"]), "d", NOTHING, PROJECT).get("a")
-            line.keep([waiter for waiter in line.waiters if not waiter.refusal])
+            for waiter in list(line.refused.values()):
+                line.remove(waiter)
         elif line.last_ticket < line.first_ticket + 2:  # Or a repeat could queue them for ever.
             line.speak_for(sender, 0, line.renew(sender, note.wants, 0.0), 0.0)
         return self._values.number((line, depot._relayed)), sent and self._values.number(

@@ -60,7 +60,7 @@ class Model:
 
     def check(self, state):
         line = self._values[state[1]]
-        for waiter, (at_b, at_c, limit) in zip(line.waiters, state[3], strict=True):
+        for waiter, (at_b, at_c, limit) in zip(line.waiters.values(), state[3], strict=True):
             if isinstance(waiter.refusal, OverQuota) and at_b + at_c < limit:
                 raise Broken(FALSE, waiter.refusal)
 

@@ -166,7 +166,7 @@ RULES = [
     Rule("A site's peak counts only for the launches that were waiting", ROOM, (FALSE,),
          "census.Census._judge_again", "is_pursued=True", "ticket=asker.ticket"),
     Rule("A verdict spares later launches", RACE, (FALSE,),
-         "waiting.Line.judge", "waiter.ticket > verdict.ticket", "False"),
+         "waiting.Line.judge", " if w.ticket <= verdict.ticket", ""),
     Rule("A new line has new tickets", Race(censuses=1, changes=1, elections=1), (FALSE,),
          "waiting.Line.begin", "random.getrandbits(61)", "0"),
     Rule("A depot's verdict spares launches that it heard of later", SPOKEN_FOR, (FALSE,),

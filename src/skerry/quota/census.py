@@ -119,11 +119,10 @@ class Census:
         self._asked_at.pop(sender, None)
         if not self._number - 2 * MAX_OPEN <= answer.census <= self._number:
             return
-        if not self._rounds or answer.census < self._rounds[0].number:
-            if sender in self._silent:
-                # It is slow and not away, and asking it more often would make it slower.
-                self._patience_s = min(2 * PATIENCE_S + self._patience_s / 2, MOST_PATIENCE_S)
-            return
+        is_late = not self._rounds or answer.census < self._rounds[0].number
+        if is_late and sender in self._silent:
+            # It is slow and not away, and asking it more often would make it slower.
+            self._patience_s = min(2 * PATIENCE_S + self._patience_s / 2, MOST_PATIENCE_S)
         for round_ in (*self._undecided, *self._rounds):
             if round_.number <= answer.census:
                 round_.awaited.pop(sender, None)
@@ -133,7 +132,7 @@ class Census:
                     round_.tally.count(sender, answer.used)
         if isinstance(answer, Counted) and (answer.readings or answer.unread):
             self._take_readings(answer)
-        if isinstance(answer, Counted) and (answer.wants or sender in self._askers):
+        if isinstance(answer, Counted) and not is_late and (answer.wants or sender in self._askers):
             incarnation = self._picture.entry(sender).incarnation
             ask = Ask(sender, incarnation, NOTHING)
             asker = self._askers.setdefault(sender, _Asker(ask))
@@ -169,7 +168,8 @@ class Census:
             for round_ in reversed(rounds):
                 if not round_.tally.count(site, used):
                     break
-        for site in filter(self._atlas.is_site, answer.unread if rounds else ()):
+        is_open = self._rounds and self._rounds[0].number <= answer.census
+        for site in filter(self._atlas.is_site, answer.unread if is_open else ()):
             rounds[-1].awaited[site], self._to_read[site] = None, rounds[-1].number
             self._asked_at.setdefault(site, rounds[-1].began)
 

@@ -5,17 +5,9 @@ from collections import deque
 from skerry.models.quota import Pair
 from skerry.models.size import Size
 from skerry.quota.memory import Memory
-from skerry.quota.notes import (
-    Ask,
-    Counted,
-    Note,
-    Report,
-)
+from skerry.quota.notes import Ask, Counted, Note, Report
 from skerry.quota.rights import Purse
 from skerry.quota.step import Site, Step, only_advice
-
-# The most waiting launches that one note names.
-MAX_WANTS = 256
 
 
 class Hand:
@@ -27,8 +19,6 @@ class Hand:
         self.urgent: set[str] = set()
         self.own_mail: deque[Note] = deque()
         self.owes_report = False
-        if memory.line:
-            memory.line.drop_done()
 
     @property
     def centre_name(self) -> str:
@@ -50,6 +40,17 @@ class Hand:
         line = self.memory.line
         return self.supplier if line and not line.is_direct else None
 
+    @property
+    def is_full(self) -> bool:
+        customer = self.memory.customer
+        return customer is not None and self.step.now < customer.full_until
+
+    @property
+    def lag_s(self) -> float:
+        """How late answers come: its own lag, and in a pooled project that of whom it asks."""
+        customer = self.memory.customer
+        return self.site.lag_s() + (customer.lag_s(self.step.now) if customer else 0.0)
+
     def send(self, group: str, note: Note, is_urgent: bool = False) -> None:
         if group == self.site.name:
             self.step.must_commit |= isinstance(note, Counted)
@@ -68,7 +69,7 @@ class Hand:
     def unneeded(self) -> Size:
         """The idle rights that no waiting launch can run with."""
         idle, line = self.purse.rights.idle, self.memory.line
-        return line.sort_out(idle)[1] if line else idle
+        return line.ready(idle)[1] if line else idle
 
     def take_report(self) -> Report:
         rights, habits, demand = self.purse.rights, self.memory.habits, 0.0

@@ -122,8 +122,8 @@ class Holder:
         if step.tx.row(Project, project_id):
             return Turn(self._site, step, project_id, memory).close()
         if memory.line and memory.line.waiters:
-            for waiter in memory.line.waiters:
-                waiter.refusal = project_deleted(project_id)
+            for waiter in memory.line.waiters.values():
+                memory.line.refuse(waiter, project_deleted(project_id))
             step.resumes[project_id] = NOTHING
             return None
         del self._memories[project_id]
@@ -138,21 +138,17 @@ class Holder:
         line = self._memory_of(project_id).line
         if line is None:
             return
-        still_waiting = []
-        for waiter in list(line.waiters):
+        for waiter in line.decided(idle):
+            self._running, self._is_parked_again = waiter, False
+            is_hopeless = not idle.covers(waiter.unit * waiter.least)
+            idle = idle - waiter.size if idle.covers(waiter.size) else idle
             if isinstance(waiter.parked, Proxy):
-                still_waiting += [waiter] * (waiter.refusal is None)
-                continue
-            self._running, self._is_parked_again = waiter, True
-            if waiter.refusal or idle.covers(waiter.size):
-                is_hopeless = not idle.covers(waiter.unit * waiter.least)
-                idle = idle - waiter.size if idle.covers(waiter.size) else idle
-                self._is_parked_again = False
+                self._is_parked_again = waiter.refusal is None
+            elif not waiter.parked.done:
                 waiter.parked.retry(waiter.refusal if is_hopeless else None)
-            if self._is_parked_again:
-                still_waiting.append(waiter)
+            if not self._is_parked_again:
+                line.remove(waiter)
         self._running = None
-        line.keep(still_waiting)
 
     def _memory_of(self, project_id: str) -> Memory:
         return self._memories.get(project_id) or self._memories.setdefault(project_id, Memory())
@@ -183,11 +179,11 @@ class Holder:
         return Postponed(park, unreachable(project_id, []))
 
     def _park(self, project_id: str, unit: Size, least: int, most: int, parked: Parked) -> None:
-        if waiter := self._running:
-            waiter.unit, waiter.least, waiter.most, self._is_parked_again = unit, least, most, True
-            return
         memory = self._memory_of(project_id)
         line = memory.line = memory.line or Line.begin(self._runtime.random)
+        if waiter := self._running:
+            self._is_parked_again = True
+            return line.resize(waiter, unit, least, most)
         line.add(unit, least, most, parked, self._runtime.clock.monotonic())
         memory.habits.has_missed = True
         self._runtime.counts["quota_waits"] += 1

@@ -2,6 +2,7 @@
 
 Notes for one group share a post. Those that a launch waits for go at once and are read first. The
 rest linger while this process is short of CPU, and are the ones dropped if it falls far behind.
+A leader that is swamped skips old asks, which their sites repeat, so its backlog never outlasts the load.
 """
 
 import asyncio
@@ -13,7 +14,7 @@ from contextlib import suppress
 from skerry.mapper import Homes
 from skerry.net.rpc import Method, any_node
 from skerry.net.topology import Identity, group_of
-from skerry.quota.notes import Envelope
+from skerry.quota.notes import Ask, Envelope, Position, Report
 from skerry.runtime.errors import SkerryError
 from skerry.runtime.strain import LATE_S
 
@@ -29,6 +30,13 @@ MAX_UNREAD = 8192
 MAX_ENVELOPES_A_POST = 64
 # A follower that its leader has not answered for this long takes no posts.
 UNHEARD_S = 1.0
+# An ask is skipped if it has waited this long, with so many notes behind it.
+STALE_S, SWAMPED = 0.25, 32
+
+
+def is_skipped(envelope: Envelope, waited_s: float, unread: int) -> bool:
+    is_late = unread > SWAMPED and waited_s > STALE_S
+    return is_late and all(isinstance(note, Ask | Report | Position) for note in envelope.notes)
 
 
 class Mail:
@@ -58,7 +66,10 @@ class Mail:
 
     def take(self, most: int) -> Iterator[tuple[str, Envelope, bool]]:
         """Every fourth place is kept for the other notes, since they prevent urgent ones."""
+        now, urgent = self._runtime.clock.monotonic(), self._urgent
         for turn in range(most):
+            while urgent and is_skipped(urgent[0][1], now - urgent[0][2], len(urgent)):
+                urgent.popleft()
             queue = self._other if turn % 4 == 3 and self._other else self._urgent or self._other
             if queue:
                 yield *queue.popleft()[:2], queue is self._urgent

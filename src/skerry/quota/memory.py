@@ -39,7 +39,7 @@ class Memory:
         habits = self.habits
         with only_advice(site.runtime):
             if rights.centre.is_pooled and self.supplier(site, rights, now) and self.customer:
-                patience_s = self.customer.patience_s(habits, rights)
+                patience_s = self.customer.patience_s(habits, rights) + self.customer.lag_s(now)
             else:
                 patience_s = habits.patience_s(rights, site.policy)
             is_due = patience_s < math.inf and self.line is None

@@ -274,6 +274,8 @@ class Envelope(msgspec.Struct, array_like=True, gc=False):
     notes: list[Note]
     restored_at: int = 0
     """As the sender's record of the project has it."""
+    lag_ms: int = 0
+    """How far behind the sender is. Those that depend on it ask less often, and wait longer."""
 
 
 def are_totals(*sizes: Size) -> bool:

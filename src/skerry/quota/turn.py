@@ -1,15 +1,17 @@
 """One step on one project at one site: the notes that it hears, and those that it then sends."""
 
 import math
+from functools import partial
 from itertools import islice
 
 from skerry.mapper import replace
 from skerry.models.quota import NOTHING, Era, Keeps
 from skerry.models.size import Size
 from skerry.quota.asking import STEPS, Asking, Stage
+from skerry.quota.census import STRETCH
 from skerry.quota.centre import Centre
 from skerry.quota.habits import generous
-from skerry.quota.hand import MAX_WANTS, Hand
+from skerry.quota.hand import Hand
 from skerry.quota.notes import (
     BINDING,
     Appoint,
@@ -35,7 +37,7 @@ from skerry.quota.pools import buying, supplying
 from skerry.quota.pools.depot import Relayed
 from skerry.quota.rights import last_restore
 from skerry.quota.step import only_advice
-from skerry.quota.waiting import Line, unreachable
+from skerry.quota.waiting import MAX_WANTS, OPENING_CHECK_S, Line, unopened, unreachable
 from skerry.quota.warnings import Sign, draw_name
 
 # For a reserve that the ledger has yet to fill, and inherited use that it has yet to count.
@@ -56,6 +58,8 @@ class Turn(Hand):
             self.send(sender, Greeting(wants_report=False))
         if line and sender == (self.speaker or self.centre_name):
             line.asking.note_word_from_centre()
+        if self.depots and sender == (self.supplier or self.centre_name) and self.memory.customer:
+            self.memory.customer.note_lag(envelope.lag_ms / 1000, self.step.now)
         for note in envelope.notes:
             if not (is_behind and isinstance(note, Report | Position | Stock)):
                 self._hear(sender, envelope.era, note)
@@ -104,9 +108,10 @@ class Turn(Hand):
             if memory.centre:
                 site.announce(draw_name(self.project_id), memory.centre.usual_draw)
         restored_at = last_restore(step.tx, self.project_id) if self.mail else 0
+        lag_ms = int(1000 * site.lag_s()) if self.mail else 0
         for group, notes in self.mail.items():
             envelope = Envelope(
-                self.project_id, purse.era_to_send(), rights.centre, notes, restored_at
+                self.project_id, purse.era_to_send(), rights.centre, notes, restored_at, lag_ms
             )
             step.mail.append((group, envelope, group in self.urgent))
             step.must_commit |= any(isinstance(note, BINDING) for note in notes)
@@ -118,10 +123,7 @@ class Turn(Hand):
             memory.watch(site, rights, step.now),
             centre.due if centre else math.inf,
             memory.depot.due if memory.depot else math.inf,
-            line.asking.due if line else math.inf,
-            min(waiter.gives_up_at for waiter in line.waiters)
-            if line and line.waiters
-            else math.inf,
+            min(line.asking.due, line.expires_at) if line else math.inf,
         )
         step.wakes[self.project_id] = due if due < math.inf else None
 
@@ -131,10 +133,13 @@ class Turn(Hand):
         if self.site.name in self.depots[:1]:
             supplying.depot_at(self)
         while True:
-            for relayed in self.memory.depot.finished(self.step.now) if self.memory.depot else ():
-                self._be_counted(relayed.centre, relayed.count, relayed)
             while self.own_mail:
                 self._hear(self.site.name, self.purse.rights.era, self.own_mail.popleft())
+            if depot := self.memory.depot:
+                for relayed in depot.finished(self.step.now, self.send):
+                    self._be_counted(relayed.centre, relayed.count, relayed)
+            if self.own_mail:
+                continue
             is_resuming = self._tend_line()
             if self.owes_report or self._is_report_due():
                 if self.supplier:
@@ -179,8 +184,8 @@ class Turn(Hand):
                 self.memory.depot.take_reading(sender, note)
             case Count(reach=Reach.REGION) if self.depots and not is_ledger:
                 lacking, own = note.recall.beyond(self.spare()), purse.rights.incarnation
-                onward = Count(note.census, own, lacking, note.repeats, Reach.READING)
-                supplying.depot_at(self).relay(sender, note, onward, self.step.now, self.send)
+                onward = replace(note, incarnation=own, recall=lacking, reach=Reach.READING)
+                supplying.depot_at(self).hold(sender, note, onward)
             case Count() if not is_ledger:
                 self._be_counted(sender, note)
             case Verdict() if line:
@@ -196,11 +201,12 @@ class Turn(Hand):
         verdict = replace(verdict, silent=[group for group in verdict.silent if group != name])
         for customer, onward in line.judge(verdict, name, used, self.project_id).items():
             self.send(customer, onward, is_urgent=True)
+        waiters = line.waiters.values()
         # The silent may hold part of a batch, and a depot pays only whole launches.
-        line.is_direct |= bool(line.silent) and any(w.least < w.most for w in line.waiters)
+        line.is_direct |= bool(line.silent) and any(w.least < w.most for w in waiters)
         line.asking.note_verdict()
         if verdict.is_pursued:
-            line.asking.note_ask(line.size, self.step.now + 4 * self.site.lag_s())
+            line.asking.note_ask(line.size, self.step.now + STRETCH * self.lag_s)
 
     def _centre(self) -> Centre | None:
         """If this site is the centre. It has just heard where this site stands."""
@@ -260,8 +266,10 @@ class Turn(Hand):
 
     def _be_counted(self, centre: str, count: Count, relayed: Relayed | None = None) -> None:
         purse, line = self.purse, self.memory.line
-        short, idle = line.sort_out(purse.rights.idle) if line else ([], purse.rights.idle)
+        short, idle = line.short(purse.rights.idle) if line else ([], purse.rights.idle)
         is_reading = count.reach is Reach.READING
+        if (is_reading or relayed) and self.memory.customer:
+            self.memory.customer.note_count(self.step.now)
         if is_reading and centre == self.supplier and self.memory.customer:
             self.memory.customer.hear_from_depot(count.incarnation, self.step.now)
         # A site that gathers rights itself must not lose them to its depot.
@@ -269,10 +277,10 @@ class Turn(Hand):
         if count.recall and centre != self.site.name and may_recall:
             recall = Ask(centre, count.incarnation, count.recall, ticket=count.census)
             idle -= self.pay(recall, count.recall.at_most(idle))
-        wants = [waiter.size for waiter in short[:MAX_WANTS]]
+        wants = [waiter.size for waiter in short]
         if line and line.silent:
             # The silent may hold the rest, and a census pays only whole wants.
-            wants = [part for waiter in short[:MAX_WANTS] for part in waiter.parts()][:MAX_WANTS]
+            wants = [part for waiter in short for part in waiter.parts()][:MAX_WANTS]
         if self.speaker:
             wants, short = [], []
         if line and wants and not is_reading:
@@ -287,7 +295,7 @@ class Turn(Hand):
         if is_reading:
             return self.send(centre, Reading(count.census, purse.rights.used), True)
         self.send(centre, self.take_report())
-        ticket = short[-1].ticket if short else 0
+        ticket = line.last_ticket if line and short else 0
         counted = Counted(count.census, purse.rights.used, idle, wants, ticket)
         if relayed:
             counted.readings, counted.unread = relayed.readings, list(relayed.silent)
@@ -296,21 +304,24 @@ class Turn(Hand):
     def _tend_line(self) -> bool:
         """Ask for what is lacking. True if some launches can be decided first."""
         memory, line, now = self.memory, self.memory.line, self.step.now
-        if line and line.is_direct:
-            supplying.pay_proxies(self, line)
-        idle = self.purse.rights.idle
-        if not (line and line.waiters):
-            memory.line = None
+        if line is None:
             return False
-        if not self.site.is_open():
-            return line.await_opening(self.site.name, now)
-        deciders = list(dict.fromkeys((self.centre_name, self.ledger)))
-        is_due = now >= line.asking.overdue_at
-        is_cut_off = is_due and all(map(self.atlas.is_out_of_reach, deciders))
-        for waiter in line.waiters:
-            if waiter.refusal is None and (is_cut_off or now >= waiter.gives_up_at):
-                waiter.refusal = unreachable(self.project_id, self._silent(line, deciders))
-        if len(line.sort_out(idle)[0]) < len(line.waiters):
+        is_open, is_due = self.site.is_open(), now >= line.asking.overdue_at
+        if not is_open:
+            line.asking.overdue_at = now + OPENING_CHECK_S
+            line.expire(now, partial(unopened, self.site.name))
+        elif is_due or now >= line.expires_at:
+            deciders = list(dict.fromkeys((self.centre_name, self.ledger)))
+            is_cut_off = is_due and all(map(self.atlas.is_out_of_reach, deciders))
+            refusal = partial(unreachable, self.project_id, self._silent(line, deciders))
+            line.expire(math.inf if is_cut_off else now, refusal)
+        if line.is_direct:
+            supplying.pay_proxies(self, line)
+        if not line.waiters:
+            memory.line = None
+        if not (line.waiters and is_open):
+            return bool(line.refused)
+        if line.decided(idle := self.purse.rights.idle):
             return True
         if is_due:
             memory.habits.pass_over(line.asking.hoped, now)
@@ -320,8 +331,8 @@ class Turn(Hand):
             elif line.asking.stage is Stage.DESERTED:
                 line.is_direct, line.asking = True, Asking(Stage.CENSUS)
         need = line.size.beyond(idle + line.asking.coming)
-        if need and memory.depot and now < memory.depot.quiet_until:
-            line.asking.hold(memory.depot.quiet_until)
+        if need and memory.customer and now < memory.customer.quiet_until:
+            line.asking.hold(memory.customer.quiet_until)
         elif not line.asking.holds(need, now) and need:
             self._ask(line, need)
         return False
@@ -346,13 +357,14 @@ class Turn(Hand):
         ask = Ask(name, self.purse.rights.incarnation, need, need, line.last_ticket)
         ask.is_stuck = asking.stage is not Stage.NEARBY and not asking.promised
         # On a fleet that is short of CPU, asking again soon would make it shorter.
-        asking.note_ask(need, self.step.now + 4 * self.site.lag_s())
-        if self.memory.depot:
-            self.memory.depot.note_ask(self.step.now)
+        asking.note_ask(need, self.step.now + STRETCH * self.lag_s)
+        if self.memory.customer:
+            self.memory.customer.note_ask(not self.speaker, self.step.now)
         if self.speaker:
             return buying.ask_for_launches(self, line, ask)
-        if asking.stage is not Stage.NEARBY or self.centre_name == name:
-            if ask.is_stuck and STEPS[asking.stage].tries_others and not self.site.lag_s():
+        if asking.stage is not Stage.NEARBY or self.centre_name == name or self.is_full:
+            may_try_others = STEPS[asking.stage].tries_others and not (self.lag_s or self.is_full)
+            if ask.is_stuck and may_try_others:
                 with only_advice(self.site.runtime):
                     self._ask_nearby(replace(ask, is_stuck=False, is_hedged=True), asking)
             asking.note_far_ask(self.step.now)

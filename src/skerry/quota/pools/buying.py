@@ -6,7 +6,7 @@ from skerry.mapper import replace
 from skerry.models.quota import NOTHING
 from skerry.models.size import Size
 from skerry.quota.asking import Asking
-from skerry.quota.hand import MAX_WANTS, Hand
+from skerry.quota.hand import Hand
 from skerry.quota.notes import Ask, Position, Stock, Want
 from skerry.quota.pools.customer import Customer
 from skerry.quota.waiting import Line
@@ -19,7 +19,7 @@ def ask_for_launches(hand: Hand, line: Line, ask: Ask) -> None:
     # Its own depot may be drained or stalled, and a burst soon needs more than one pool. But rights
     # that are too scarce for any stock must not travel twice for one launch.
     is_scarce = customer.stock == NOTHING and (customer.pool or NOTHING).covers(ask.need)
-    for other in others[: int(ask.is_stuck or not is_scarce)]:
+    for other in others[: int(not hand.is_full and (ask.is_stuck or not is_scarce))]:
         hand.send(
             other, replace(ask, amount=ask.need + surplus, is_stuck=False, is_hedged=True), True
         )
@@ -44,7 +44,7 @@ def tend_stock(hand: Hand) -> None:
 def tell_depot(hand: Hand, surplus: Size = NOTHING, is_stuck: bool = False) -> None:
     rights, memory, depot = hand.purse.rights, hand.memory, hand.depots[0]
     customer, line, habits = memory.customer or Customer(), memory.line, memory.habits
-    short, idle = line.sort_out(rights.idle) if line else ([], rights.idle)
+    short, idle = line.short(rights.idle) if line else ([], rights.idle)
     spare, has_news = idle.beyond(rights.idle_reserve), not hand.owes_report
     report = hand.take_report()
     habits.believed, customer.may_refill = spare, False
@@ -55,7 +55,7 @@ def tell_depot(hand: Hand, surplus: Size = NOTHING, is_stuck: bool = False) -> N
     )
     position.draws = report.draws
     if hand.speaker:
-        position.wants = [Want(w.ticket, w.unit, w.least, w.most) for w in short[:MAX_WANTS]]
+        position.wants = [Want(w.ticket, w.unit, w.least, w.most) for w in short]
         position.surplus, position.is_stuck = surplus, is_stuck
     hand.send(depot, position, is_urgent=bool(position.wants))
 

@@ -15,6 +15,11 @@ SLACK = 0.5
 RETURN_AFTER_S, RETURN_ALL_AFTER_S = 0.5, 0.05
 # A site that is cut off may so pay away what its deletes free in this long.
 IN_TOUCH_S = 1.0
+# For so long after a count, rights are scarce and the next count will find its waiting launches.
+# So a depot pauses between asks, or every launch would be the centre's work again.
+SCARCE_S, PAUSE_S = 2.0, 0.25
+# It forgets so much of another's lag each second.
+MOST_LAG_S, LAG_FADES = 1.0, 0.1
 DEPOTS_KNOWN, LOOK_AGAIN_S = 4, 1.0
 
 
@@ -28,6 +33,13 @@ class Customer:
     """The depot's."""
     in_touch_until: float = -math.inf
     may_refill: bool = True
+    full_until: float = -math.inf
+    """Till then the project is taken to be at its limit, so other depots have nothing to give."""
+    quiet_until: float = -math.inf
+    """It asks for nothing before then."""
+    _counted_at: float = -math.inf
+    _lag_s: float = 0.0
+    _lagged_at: float = -math.inf
     _depots: list[str] = field(default_factory=list)
     _looked_at: float = -math.inf
 
@@ -47,6 +59,22 @@ class Customer:
 
     def hear_from_depot(self, incarnation: int, now: float) -> None:
         self.incarnation, self.in_touch_until = incarnation, now + IN_TOUCH_S
+
+    def note_count(self, now: float) -> None:
+        if now < self._counted_at + SCARCE_S:
+            self.full_until = now + SCARCE_S
+        self._counted_at = now
+
+    def note_lag(self, lag_s: float, now: float) -> None:
+        """Of the one that it asks: its depot, or else the centre."""
+        self._lag_s, self._lagged_at = min(max(lag_s, self.lag_s(now)), MOST_LAG_S), now
+
+    def lag_s(self, now: float) -> float:
+        return max(0.0, self._lag_s - (now - self._lagged_at) * LAG_FADES)
+
+    def note_ask(self, is_depot: bool, now: float) -> None:
+        is_counted = is_depot and now < self._counted_at + SCARCE_S
+        self.quiet_until = now + PAUSE_S * is_counted + 2 * self.lag_s(now)
 
     def excess(self, spare: Size) -> Size:
         """What goes back to the depot."""

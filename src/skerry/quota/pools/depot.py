@@ -4,9 +4,10 @@ import math
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
+from skerry.mapper import replace
 from skerry.models.quota import NOTHING
 from skerry.models.size import Size
-from skerry.quota.census import Send
+from skerry.quota.census import STRETCH, Send
 from skerry.quota.notes import Count, Greeting, Position, Reach, Reading
 from skerry.quota.picture import ONE_OF_EACH
 from skerry.quota.step import Site
@@ -16,9 +17,6 @@ LEVEL_MEMORY_S, REVIEW_EVERY_S = 3.0, 2.0
 MEETING_S = 0.3
 # It answers a count without the sites that are silent for this long.
 READING_S, MOST_RELAYED = 0.3, 8
-# For so long after a count, rights are scarce and the next count will find its waiting launches.
-# So it pauses between asks, or every launch would be the centre's work again.
-SCARCE_S, PAUSE_S = 2.0, 0.25
 # It tells the centre of its load after so many of its customers' notes.
 NOTES_A_REPORT = 16
 
@@ -34,8 +32,10 @@ class _Account:
 class Relayed:
     centre: str
     count: Count
-    ends_at: float
-    silent: dict[str, None]
+    onward: Count
+    """What its own sites are sent."""
+    ends_at: float = math.inf
+    silent: dict[str, None] = field(default_factory=dict)
     readings: dict[str, Size] = field(default_factory=dict)
 
 
@@ -53,14 +53,16 @@ class Depot:
         self._roots = 0.0
         self._level, self._levelled_at = NOTHING, -math.inf
         self._reviewed, self._reviewed_at = NOTHING, now
-        self.quiet_until = self._counted_at = -math.inf
         self._relayed: dict[int, Relayed] = {}
+        # The latest count from each centre that it has yet to pass on.
+        self._held: dict[str, Relayed] = {}
         for name in self._region():
             send(name, Greeting(), False)
 
     @property
     def due(self) -> float:
-        return next((each.ends_at for each in self._relayed.values()), math.inf)
+        ends_at = min((each.ends_at for each in self._relayed.values()), default=math.inf)
+        return ends_at + self._site.lag_s()
 
     def hear(self, name: str, position: Position, now: float) -> Size:
         """Returns the stock that the site should keep."""
@@ -84,22 +86,26 @@ class Depot:
             self._reviewed, self._reviewed_at = level, now
             yield from ((n, a.stock) for n, a in self.customers.items() if self._revise(a, 2))
 
-    def relay(self, centre: str, count: Count, onward: Count, now: float, send: Send) -> None:
-        """`onward` is what its own sites are sent."""
+    def hold(self, centre: str, count: Count, onward: Count) -> None:
+        """The answer to a count serves the earlier ones too, so it replaces any that is held."""
         assert onward.reach is Reach.READING and onward.census == count.census
-        if count.census in self._relayed or len(self._relayed) == MOST_RELAYED:
-            return
-        self._counted_at = now
-        names = dict.fromkeys(filter(self._site.atlas.is_site, self.customers))
-        if count.repeats or now < self._began_at + MEETING_S:
-            names |= dict.fromkeys(self._region())
-        self._relayed[count.census] = Relayed(centre, count, now + READING_S, names)
-        for name in names:
-            send(name, onward, True)
+        earlier = self._held.get(centre)
+        if earlier and earlier.count.repeats:
+            count, onward = replace(count, repeats=True), replace(onward, repeats=True)
+        if count.census not in self._relayed:
+            self._held[centre] = Relayed(centre, count, onward)
 
-    def note_ask(self, now: float) -> None:
-        if now < self._counted_at + SCARCE_S:
-            self.quiet_until = now + PAUSE_S
+    def relay(self, now: float, send: Send) -> None:
+        """While it is behind, it reads its sites for one count at a time."""
+        while self._held and len(self._relayed) < (1 if self._site.lag_s() else MOST_RELAYED):
+            each = self._held.pop(next(iter(self._held)))
+            each.silent = dict.fromkeys(filter(self._site.atlas.is_site, self.customers))
+            if each.count.repeats or now < self._began_at + MEETING_S:
+                each.silent |= dict.fromkeys(self._region())
+            each.ends_at = now + READING_S + STRETCH * self._site.lag_s()
+            self._relayed[each.count.census] = each
+            for name in each.silent:
+                send(name, each.onward, True)
 
     def take_reading(self, name: str, reading: Reading) -> None:
         if relayed := self._relayed.get(reading.census):
@@ -108,9 +114,17 @@ class Depot:
         if reading.used and name not in self.customers:
             self._file(name, 0.0, reading.used)
 
-    def finished(self, now: float) -> Iterator[Relayed]:
+    def finished(self, now: float, send: Send) -> Iterator[Relayed]:
+        """The counts that it can answer. It passes on those that it has held."""
+        yield from self._ended(now)
+        if self._held:
+            self.relay(now, send)
+            yield from self._ended(now)
+
+    def _ended(self, now: float) -> Iterator[Relayed]:
         for number, each in list(self._relayed.items()):
-            if now >= each.ends_at or all(map(self._site.atlas.is_out_of_reach, each.silent)):
+            is_late = now >= each.ends_at and now >= each.ends_at + self._site.lag_s()
+            if is_late or all(map(self._site.atlas.is_out_of_reach, each.silent)):
                 yield self._relayed.pop(number)
 
     def _region(self) -> list[str]:

@@ -6,7 +6,7 @@ from skerry.quota.hand import Hand
 from skerry.quota.notes import Ask, Position, Stock, Want
 from skerry.quota.pools.customer import SLACK
 from skerry.quota.pools.depot import NOTES_A_REPORT, Depot
-from skerry.quota.waiting import Line
+from skerry.quota.waiting import Line, Proxy
 
 # A depot pays what launches need from all of its pool, and any surplus from this part of it.
 SURPLUS_SHARE = 1 / 3
@@ -51,14 +51,13 @@ def supply(hand: Hand, site: str, era: Era, position: Position) -> None:
 
 
 def pay_proxies(hand: Hand, line: Line) -> None:
-    short = {waiter.ticket for waiter in line.sort_out(hand.purse.rights.idle)[0]}
     owed: dict[tuple[str, int], Size] = {}
-    for waiter, proxy in line.proxies():
-        proxy.done = waiter.ticket not in short
-        if proxy.done and not waiter.refusal:
-            payee = proxy.site, proxy.incarnation
-            owed[payee] = owed.get(payee, NOTHING) + waiter.size
-    line.drop_done()
+    for waiter in line.decided(hand.purse.rights.idle):
+        if isinstance(proxy := waiter.parked, Proxy):
+            line.remove(waiter)
+            if not waiter.refusal:
+                payee = proxy.site, proxy.incarnation
+                owed[payee] = owed.get(payee, NOTHING) + waiter.size
     for (site, incarnation), amount in owed.items():
         hand.pay(Ask(site, incarnation, amount, ticket=1), amount)
 
