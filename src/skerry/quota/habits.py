@@ -59,6 +59,8 @@ class Habits:
     wariness: Wariness = field(default_factory=Wariness)
     ration: Ration = field(default_factory=Ration)
     has_missed: bool = False
+    has_traded: bool = False
+    """It has paid or been paid otherwise than the centre booked."""
     report_at: float = math.inf
     least_used: Size = _ENDLESS
     most_used: Size = NOTHING
@@ -109,7 +111,7 @@ class Habits:
         self.has_said_empty = is_emptied and not is_heard
         self.is_believed_used = bool(report.used) or self.has_said_empty
         self.believed, self.reported_use, self.orders = report.spare, report.used, []
-        self.has_missed, self.report_at = False, math.inf
+        self.has_missed, self.has_traded, self.report_at = False, False, math.inf
 
     def patience_s(self, rights: Rights, policy: Policy) -> float:
         """How long the centre may go on believing what it does."""
@@ -130,6 +132,8 @@ class Habits:
         is_overlooked = (used or spare) and not (believed or self.is_believed_used)
         if self.has_missed or is_overlooked or not believed.covers(spare.part(policy.band)):
             return policy.high_patience_s
+        if self.has_traded and spare != believed:
+            return policy.trade_patience_s
         # A site with no server must not be left with most of the spare.
         is_emptied = self.is_believed_used and not used
         return policy.low_patience_s if is_emptied or not is_use_known else math.inf

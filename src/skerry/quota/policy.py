@@ -23,6 +23,8 @@ class Policy:
     alarm_patience_s: float = 0.05
     low_patience_s: float = 4.0
     high_patience_s: float = 0.5
+    # It also reports a trade that the centre did not book, which may have overfilled a region.
+    trade_patience_s: float = 2.0
 
     # A short site asks at least this many holders, and on until they should have a multiple.
     least_asked: int = 2

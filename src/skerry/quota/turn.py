@@ -245,6 +245,7 @@ class Turn(Hand):
             else self.pay(ask, amount.at_most(spare), is_direct)
         )
         habits.note_order(ask.order, NOTHING - ask.amount)
+        habits.has_traded |= bool(paid) and not ask.order
         self.owes_report |= bool(ask.order) and paid != ask.amount
         if (need := ask.need.beyond(paid)) and not ask.is_hedged:
             self._pass_to_centre(replace(ask, amount=ask.amount.beyond(paid), need=need, order=0))
@@ -253,6 +254,7 @@ class Turn(Hand):
         habits = self.memory.habits
         if note.order not in habits.orders:
             habits.note_order(note.order, note.booked)
+        habits.has_traded |= amount != note.booked
         if line := self.memory.line:
             line.asking.note_payment(payer, amount)
         self.owes_report |= bool(amount) and isinstance(note, Pay) and note.is_repeat
