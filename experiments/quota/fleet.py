@@ -26,7 +26,7 @@ RTO_FLOOR_S = 0.2
 class Costs:
     """The times were measured on real processes (journal/design/quota-datagrams.md)."""
 
-    # Sites that the mesh does not join talk through a member of the receiver's region.
+    # Sites that the mesh does not join talk through the doors of their two regions.
     relays: bool = True
     # An urgent note also goes straight to its receiver, as two datagrams.
     datagrams: bool = True
@@ -68,17 +68,16 @@ class Fleet:
         self._topology = topology = Topology(self.groups)
         self.deposit_s = {r: self._deposit_s(r) for r in self.regions if costs.deposits}
         self.atlas_of = cache(lambda ledger: Atlas(Topology(self.groups), lambda _: ledger))
-        self._mesh_of = cache(lambda site: Mesh(topology.names_in(site)[0], topology))
+        self._mesh_of = cache(lambda region: Mesh(topology.names_in(region)[0], topology))
 
     def way(self, sender: str, receiver: str) -> list[str]:
         """The places that a post passes, with both of its ends."""
         source, target = map(self._topology.group, (sender, receiver))
-        if not (self.costs.relays and source.kind == target.kind == "site"):
+        if not self.costs.relays or source.region == target.region:
             return [sender, receiver]
-        if any((mesh := self._mesh_of(sender)).doors_to(target)):
-            return [sender, receiver]
-        relay = self._topology.member(mesh.relays_in(target.region)[0])
-        return list(dict.fromkeys((sender, relay.site, receiver)))
+        doors = self._mesh_of(source.region).region_doors_to(target.region)
+        relays = [self._topology.member(door).site for door in doors if door]
+        return list(dict.fromkeys((sender, *relays, receiver)))
 
     def transit_s(self, way: list[str], is_urgent: bool, chance: Callable[[], float]) -> float:
         costs = self.costs

@@ -9,7 +9,7 @@ import pytest
 
 from skerry.quota.policy import Policy
 from skerry.quota.rights import read_rights
-from tests.quota.probes import count, fill, idle_cores, remove, usage
+from tests.quota.probes import count, fill, idle_cores, ledger_of, remove, usage
 
 LIMIT = 200
 SITES = [f"site-{n:03}" for n in range(1, 13)]
@@ -124,6 +124,23 @@ def test_a_region_launches_on_without_its_depot(fleet, giant):
     depot = next(name for name in depots if name != appointment(giant).site)
     fleet.leader(depot).kill()
     assert {reply.status for reply in launch_at(giant, customers, 8)} == {202}
+
+
+@pytest.mark.parametrize("loses_ledger", [False, True])
+def test_a_lost_region_leaves_half_of_a_pooled_projects_spare(fleet, giant, monkeypatch, loses_ledger):
+    monkeypatch.setattr("skerry.quota.pools.choice.LEAST_STAY_S", 1000)
+    pool(giant)
+    lost, left = (
+        [site for site in SITES if (fleet.groups[site].region == ledger_of(giant)) == has_ledger]
+        for has_ledger in (loses_ledger, not loses_ledger)
+    )
+    lost = [site for site in lost if fleet.groups[site].region == fleet.groups[lost[0]].region]
+    for _ in range(4):
+        remove(giant, [reply.expect(202).id for reply in launch_at(giant, lost, 25)])
+    fleet.world.run_for(3)
+    assert appointment(giant).is_pooled
+    fleet.world.internet.isolated_sites.update(lost)
+    assert len(fill(giant, left[0], until=503)) >= (LIMIT - 48) / 2
 
 
 @pytest.mark.slow

@@ -31,7 +31,10 @@ class Atlas:
         self._topology, self._most_regions = topology, most_regions
         self._regions: dict[str, list[str]] | None = None
         self._near: dict[str, dict[str, float]] = {}
+        self._sites: list[str] | None = None
         self._serving: frozenset[str] | None = None
+        # How many of each region's first sites may be depots.
+        self._hosts: dict[str, int] = {}
         self._around: dict[tuple[str, float], tuple[str, ...]] = {}
         self._counted_as: dict[str, str] = {}
         self.round_trip_ms = lru_cache(TRIPS_KEPT)(self._topology.round_trip_ms)
@@ -44,21 +47,27 @@ class Atlas:
 
     @property
     def regions(self) -> dict[str, list[str]]:
-        """The serving sites of each region that has any. The most central come first."""
+        """The serving sites of each region that has any. Large and central ones come first."""
         if self._regions is None:
             self._regions = {}
             served = self._topology.served_sites()
             self._counted_as = self._merged({site.region: site.name for site in served})
+            hubs = {site.name for site in served if site.parent}
             for site in served:
                 self._regions.setdefault(self._counted_as[site.region], []).append(site.name)
-            for sites in self._regions.values():
-                some = sites[:: 1 + len(sites) // 8]
-                sites.sort(key=lambda site: sum(self._topology.distance_ms(site, s) for s in some))
+            for region, sites in self._regions.items():
+                some, far_ms = sites[:: 1 + len(sites) // 8], self._topology.distance_ms
+                large = [site for site in sites if site not in hubs] or sites
+                large = sorted(large, key=lambda site: sum(far_ms(site, s) for s in some))
+                self._regions[region] = list(dict.fromkeys(large + sites))
+                self._hosts[region] = (len(large) + 1) // 2
         return self._regions
 
     def sites(self) -> list[str]:
         """Those that may have served, and so may hold rights."""
-        return [site.name for site in self._topology.served_sites()]
+        if self._sites is None:
+            self._sites = [site.name for site in self._topology.served_sites()]
+        return self._sites
 
     def enrolled_sites(self) -> list[str]:
         return [site.name for site in self._topology.enrolled_sites()]
@@ -93,7 +102,7 @@ class Atlas:
     def depot_of(self, region: str, project_id: str) -> str:
         """Where a site asks when it knows of no holder. Projects differ, to spread the work."""
         sites = self.regions.get(region) or self.sites()
-        depot = pick(sites[: (len(sites) + 1) // 2], project_id + region)
+        depot = pick(sites[: self._hosts.get(region)], project_id + region)
         if self.is_out_of_reach(depot):
             return next((site for site in sites if not self.is_out_of_reach(site)), depot)
         return depot
@@ -127,4 +136,5 @@ class Atlas:
 
     def _forget(self, _changed: list[Group]) -> None:
         self._regions, self._near, self._around, self._serving = None, {}, {}, None
+        self._sites, self._hosts = None, {}
         self.round_trip_ms.cache_clear()

@@ -113,7 +113,7 @@ class Centre:
                 picture.hear_ledger(note, now)
                 self._census.hear(sender, note)
                 self._is_changed = True
-                strangers = [s for s in note.sites if not (s in picture.entries or self.is_pooled)]
+                strangers = [site for site in note.sites if site not in picture.entries]
                 for site in strangers:
                     picture.entry(site).may_hold = True
                 self.greet([site for site in strangers if self._atlas.is_site(site)], now, send)

@@ -80,7 +80,7 @@ class Hand:
         used = rights.used + rights.idle - self.unneeded()
         report = Report(name, rights.incarnation, spare, used, demand, draws, habits.orders)
         if depot := self.memory.depot:
-            report.demand += depot.demand
+            report.demand, report.stocked = report.demand + depot.demand, depot.stocked
             report.served, report.notes, depot.notes = depot.used, depot.notes, 0
         if self.centre_name != self.ledger:
             habits.draws.clear()

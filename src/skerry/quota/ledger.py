@@ -323,7 +323,7 @@ class Books:
             site: [self._notice(site, *order, spared)] for site, order in self._notices.items()
         }
         for site, census in self._census.items():
-            sites = [account.site for account in self._accounts()]
+            sites = [] if ledger.centre.is_pooled else [each.site for each in self._accounts()]
             standing = Standing(census, ledger.limit, self._free, ledger.reserves, sites)
             standing.order = max((order for order, _ in self._notices.values()), default=0)
             if census:

@@ -69,6 +69,8 @@ class Report(_Note):
     """What a depot's customers use."""
     notes: int = 0
     """How many they have sent it since its last report."""
+    stocked: Size = NOTHING
+    """What it has told them to keep idle."""
 
 
 class Want(msgspec.Struct, array_like=True, gc=False):

@@ -27,7 +27,8 @@ class Entry:
     spare: Size = NOTHING
     used: Size = NOTHING
     served: Size = NOTHING
-    """What its customers use, if it is a depot."""
+    stocked: Size = NOTHING
+    """What its customers use and keep idle, if it is a depot."""
     demand: float = 0.0
     """As of `heard_at`."""
     share: float = 0.0
@@ -97,7 +98,8 @@ class Picture:
         self._set_spare(entry, spare)
         entry.is_known, entry.incarnation, entry.used = True, report.incarnation, report.used
         entry.may_hold = bool(report.used or report.spare or entry.bookings)
-        entry.demand, entry.heard_at, entry.served = report.demand, now, report.served
+        entry.demand, entry.heard_at = report.demand, now
+        entry.served, entry.stocked = report.served, report.stocked
         for draw in report.draws:
             self._sample(draw)
         return entry

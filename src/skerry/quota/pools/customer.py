@@ -2,6 +2,7 @@
 
 import math
 from dataclasses import dataclass, field
+from itertools import islice
 
 from skerry.models.quota import NOTHING, Rights
 from skerry.models.size import Size
@@ -20,7 +21,8 @@ IN_TOUCH_S = 1.0
 SCARCE_S, PAUSE_S = 2.0, 0.25
 # It forgets so much of another's lag each second.
 MOST_LAG_S, LAG_FADES = 1.0, 0.1
-DEPOTS_KNOWN, LOOK_AGAIN_S = 4, 1.0
+# A burst may need many small pools, which the depot gathers.
+DEPOTS_KNOWN, DEPOTS_KNOWN_TO_A_DEPOT, LOOK_AGAIN_S = 4, 17, 1.0
 
 
 @dataclass(slots=True)
@@ -48,10 +50,12 @@ class Customer:
         atlas = site.atlas.pools
         if now > self._looked_at + LOOK_AGAIN_S and atlas.serves(site.name):
             own = atlas.region_of(site.name)
-            near = [region for region in atlas.regions_near(own) if region != own]
-            others = [atlas.depot_of(region, project_id) for region in near[: 2 * DEPOTS_KNOWN]]
-            others.sort(key=lambda depot: atlas.round_trip_ms(site.name, depot))
-            depots = [atlas.depot_of(own, project_id), *others][:DEPOTS_KNOWN]
+            depot = atlas.depot_of(own, project_id)
+            known = DEPOTS_KNOWN_TO_A_DEPOT if depot == site.name else DEPOTS_KNOWN
+            near = (region for region in atlas.regions_near(own) if region != own)
+            others = [atlas.depot_of(r, project_id) for r in islice(near, known + DEPOTS_KNOWN)]
+            others.sort(key=lambda other: atlas.round_trip_ms(site.name, other))
+            depots = [depot, *others][:known]
             if depots[:1] != self._depots[:1]:
                 self.in_touch_until = -math.inf
             self._depots, self._looked_at = depots, now

@@ -49,8 +49,10 @@ class Depot:
     def __init__(self, site: Site, now: float, send: Send) -> None:
         self._site, self._began_at = site, now
         self.customers: dict[str, _Account] = {}
-        self.demand, self.used, self.notes = 0.0, NOTHING, 0
+        self.demand, self.used, self.stocked, self.notes = 0.0, NOTHING, NOTHING, 0
         self._roots = 0.0
+        # Its level before any burst drained it. It takes the other depots to have as much.
+        self.usual_pool = NOTHING
         self._level, self._levelled_at = NOTHING, -math.inf
         self._reviewed, self._reviewed_at = NOTHING, now
         self._relayed: dict[int, Relayed] = {}
@@ -68,10 +70,10 @@ class Depot:
         """Returns the stock that the site should keep."""
         self.notes += position.has_news
         account = self._file(name, position.demand, position.used)
-        account.stock = position.stock or NOTHING
+        self._set_stock(account, position.stock or NOTHING)
         if not (position.used or position.spare or position.wants):
             self._file(name, 0.0, NOTHING)
-            del self.customers[name]
+            self.stocked -= self.customers.pop(name).stock
         elif now > self._began_at + MEETING_S:
             self._revise(account, 1.4)
         return account.stock
@@ -79,6 +81,7 @@ class Depot:
     def review(self, spare: Size, now: float) -> Iterator[tuple[str, Size]]:
         """New stocks, when the pool has halved or doubled. A drained one takes them at once."""
         kept = math.exp((self._levelled_at - now) / LEVEL_MEMORY_S)
+        self.usual_pool = spare + (self.usual_pool - spare).part(kept)
         level = (spare + (self._level - spare).part(kept)).at_most(spare * 4)
         self._level, self._levelled_at = level, now
         is_time = now > self._reviewed_at + REVIEW_EVERY_S and _differ(level, self._reviewed, 2)
@@ -142,8 +145,11 @@ class Depot:
     def _revise(self, account: _Account, factor: float) -> bool:
         stock = self._level.part(math.sqrt(account.demand) / max(1.0, self._roots))
         stock = stock if stock.covers(ONE_OF_EACH) else NOTHING
-        if is_changed := bool(stock) != bool(account.stock) or _differ(
-            stock, account.stock, factor
-        ):
-            account.stock = stock
+        is_changed = bool(stock) != bool(account.stock) or _differ(stock, account.stock, factor)
+        if is_changed:
+            self._set_stock(account, stock)
         return is_changed
+
+    def _set_stock(self, account: _Account, stock: Size) -> None:
+        if stock != account.stock:
+            self.stocked, account.stock = self.stocked + stock - account.stock, stock
