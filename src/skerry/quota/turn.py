@@ -136,7 +136,7 @@ class Turn(Hand):
             while self.own_mail:
                 self._hear(self.site.name, self.purse.rights.era, self.own_mail.popleft())
             if depot := self.memory.depot:
-                for relayed in depot.finished(self.step.now, self.send):
+                for relayed in depot.finished(self.step.now):
                     self._be_counted(relayed.centre, relayed.count, relayed)
             if self.own_mail:
                 continue
@@ -185,7 +185,7 @@ class Turn(Hand):
             case Count(reach=Reach.REGION) if self.depots and not is_ledger:
                 lacking, own = note.recall.beyond(self.spare()), purse.rights.incarnation
                 onward = replace(note, incarnation=own, recall=lacking, reach=Reach.READING)
-                supplying.depot_at(self).hold(sender, note, onward)
+                supplying.depot_at(self).relay(sender, note, onward, self.step.now, self.send)
             case Count() if not is_ledger:
                 self._be_counted(sender, note)
             case Verdict() if line:

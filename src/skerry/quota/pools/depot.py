@@ -4,10 +4,9 @@ import math
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
-from skerry.mapper import replace
 from skerry.models.quota import NOTHING
 from skerry.models.size import Size
-from skerry.quota.census import STRETCH, Send
+from skerry.quota.census import Send
 from skerry.quota.notes import Count, Greeting, Position, Reach, Reading
 from skerry.quota.picture import ONE_OF_EACH
 from skerry.quota.step import Site
@@ -32,10 +31,8 @@ class _Account:
 class Relayed:
     centre: str
     count: Count
-    onward: Count
-    """What its own sites are sent."""
-    ends_at: float = math.inf
-    silent: dict[str, None] = field(default_factory=dict)
+    ends_at: float
+    silent: dict[str, None]
     readings: dict[str, Size] = field(default_factory=dict)
 
 
@@ -56,15 +53,13 @@ class Depot:
         self._level, self._levelled_at = NOTHING, -math.inf
         self._reviewed, self._reviewed_at = NOTHING, now
         self._relayed: dict[int, Relayed] = {}
-        # The latest count from each centre that it has yet to pass on.
-        self._held: dict[str, Relayed] = {}
         for name in self._region():
             send(name, Greeting(), False)
 
     @property
     def due(self) -> float:
-        ends_at = min((each.ends_at for each in self._relayed.values()), default=math.inf)
-        return ends_at + self._site.lag_s()
+        first = next(iter(self._relayed.values()), None)
+        return first.ends_at + self._site.lag_s() if first else math.inf
 
     def hear(self, name: str, position: Position, now: float) -> Size:
         """Returns the stock that the site should keep."""
@@ -89,26 +84,17 @@ class Depot:
             self._reviewed, self._reviewed_at = level, now
             yield from ((n, a.stock) for n, a in self.customers.items() if self._revise(a, 2))
 
-    def hold(self, centre: str, count: Count, onward: Count) -> None:
-        """The answer to a count serves the earlier ones too, so it replaces any that is held."""
+    def relay(self, centre: str, count: Count, onward: Count, now: float, send: Send) -> None:
+        """`onward` is what its own sites are sent."""
         assert onward.reach is Reach.READING and onward.census == count.census
-        earlier = self._held.get(centre)
-        if earlier and earlier.count.repeats:
-            count, onward = replace(count, repeats=True), replace(onward, repeats=True)
-        if count.census not in self._relayed:
-            self._held[centre] = Relayed(centre, count, onward)
-
-    def relay(self, now: float, send: Send) -> None:
-        """While it is behind, it reads its sites for one count at a time."""
-        while self._held and len(self._relayed) < (1 if self._site.lag_s() else MOST_RELAYED):
-            each = self._held.pop(next(iter(self._held)))
-            each.silent = dict.fromkeys(filter(self._site.atlas.is_site, self.customers))
-            if each.count.repeats or now < self._began_at + MEETING_S:
-                each.silent |= dict.fromkeys(self._region())
-            each.ends_at = now + READING_S + STRETCH * self._site.lag_s()
-            self._relayed[each.count.census] = each
-            for name in each.silent:
-                send(name, each.onward, True)
+        if count.census in self._relayed or len(self._relayed) == MOST_RELAYED:
+            return
+        names = dict.fromkeys(filter(self._site.atlas.is_site, self.customers))
+        if count.repeats or now < self._began_at + MEETING_S:
+            names |= dict.fromkeys(self._region())
+        self._relayed[count.census] = Relayed(centre, count, now + READING_S, names)
+        for name in names:
+            send(name, onward, True)
 
     def take_reading(self, name: str, reading: Reading) -> None:
         if relayed := self._relayed.get(reading.census):
@@ -117,16 +103,10 @@ class Depot:
         if reading.used and name not in self.customers:
             self._file(name, 0.0, reading.used)
 
-    def finished(self, now: float, send: Send) -> Iterator[Relayed]:
-        """The counts that it can answer. It passes on those that it has held."""
-        yield from self._ended(now)
-        if self._held:
-            self.relay(now, send)
-            yield from self._ended(now)
-
-    def _ended(self, now: float) -> Iterator[Relayed]:
+    def finished(self, now: float) -> Iterator[Relayed]:
         for number, each in list(self._relayed.items()):
-            is_late = now >= each.ends_at and now >= each.ends_at + self._site.lag_s()
+            # The readings may be waiting in its own queue.
+            is_late = now >= each.ends_at + self._site.lag_s()
             if is_late or all(map(self._site.atlas.is_out_of_reach, each.silent)):
                 yield self._relayed.pop(number)
 
