@@ -70,6 +70,9 @@ class Fleet:
         self.atlas_of = cache(lambda ledger: Atlas(Topology(self.groups), lambda _: ledger))
         self._mesh_of = cache(lambda region: Mesh(topology.names_in(region)[0], topology))
 
+    def region_of(self, site: str) -> str:
+        return self._topology.group(site).region
+
     def way(self, sender: str, receiver: str) -> list[str]:
         """The places that a post passes, with both of its ends."""
         source, target = map(self._topology.group, (sender, receiver))

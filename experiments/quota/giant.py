@@ -6,7 +6,7 @@ a launch is refused although there is room. A giant at its limit may wait, but m
 A row is a span. Times are waits for rights, in ms, and `median` is of the launches that waited.
 `notes` and `commits` are for each launch. `spare%` is of the cores, and `flight%` is the part of
 that which was paid and not yet read. `busy%` is the busiest leader's work, and `unread` the longest
-queue of notes.
+queue of notes. `region%` is the most of the spare that one region's sites hold.
 """
 
 import argparse
@@ -39,6 +39,10 @@ KINDS = {
     "filled": ("", "fill_is_free=false rest_s=2"),
     "full": ("has_room=false spare=0.003", ""),
     "over": ("has_room=false spare=0.001 growth=0.3", ""),
+    "flood": (
+        "has_room=false spare=0.001 growth=1 rate=600 servers=40000",
+        "also_slow=centre,depots,ledger",
+    ),
 }
 ANSWERS_S = 8.0
 
@@ -46,11 +50,17 @@ ANSWERS_S = 8.0
 def sample(giant: TimedRun, span_s: float) -> tuple[Counter, dict[str, float]]:
     """What was done since the last one, and how things stand."""
     leaders, ledger, counts = giant.leaders.of.values(), giant.ledger, Counter(giant.counts)
-    idle = sum(read_rights(giant.store(s), giant.project).idle.cores for s in giant.fleet.sites)
+    held = Counter()
+    for site in giant.fleet.sites:
+        held[giant.fleet.region_of(site)] += read_rights(
+            giant.store(site), giant.project
+        ).idle.cores
+    idle = held.total()
     spare = max(1, (giant.limit - giant.used).cores)
     state = {
         "spare%": 100 * spare / giant.limit.cores,
         "flight%": 100 * (spare - idle - (giant.limit - ledger.out).cores) / spare,
+        "region%": 100 * max(held.values()) / spare,
         "busy%": 100 * max(leader.busy_s for leader in leaders) / span_s,
         "unread": max(leader.unread for leader in leaders),
         "pooled": ledger.centre.is_pooled,

@@ -127,7 +127,9 @@ def test_a_region_launches_on_without_its_depot(fleet, giant):
 
 
 @pytest.mark.parametrize("loses_ledger", [False, True])
-def test_a_lost_region_leaves_half_of_a_pooled_projects_spare(fleet, giant, monkeypatch, loses_ledger):
+def test_a_lost_region_leaves_half_of_a_pooled_projects_spare(
+    fleet, giant, monkeypatch, loses_ledger
+):
     monkeypatch.setattr("skerry.quota.pools.choice.LEAST_STAY_S", 1000)
     pool(giant)
     lost, left = (
@@ -146,7 +148,9 @@ def test_a_lost_region_leaves_half_of_a_pooled_projects_spare(fleet, giant, monk
 @pytest.mark.slow
 @pytest.mark.timeout(600)
 @pytest.mark.parametrize(
-    "load", ["--kind=shock", "--kind=over --seed=203 --seconds=15"], ids=["a burst", "its limit"]
+    "load",
+    ["--kind=shock", "--kind=over --seed=203 --seconds=15", "--kind=flood --seconds=15"],
+    ids=["a burst", "its limit", "far over its limit"],
 )
 def test_a_giant_on_300_modelled_sites_does_not_collapse(load):
     check = Path(__file__).parents[2] / "experiments/quota/collapse"

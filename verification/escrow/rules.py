@@ -158,6 +158,8 @@ RULES = [
          "tuple(filter(self._atlas.is_retired, sites))"),
     Rule("A census takes no answer to an earlier one", RACE, (FALSE,),
          "census.Census.hear", "if round_.number <= answer.census:", "if True:"),
+    Rule("A late answer counts only for the rounds that have ended", RACE, (FALSE,),
+         "census.Census.hear", "if round_.number <=", "if is_late or round_.number <="),
     Rule("A census speaks only for asks that came before it", RACE, (FALSE,),
          "census.Census._give_verdicts", "is_hopeless=is_hopeless,", "ticket=asker.ask.ticket,"),
     Rule("A ticket in an answer waits for the next census", ROOM, (FALSE,),

@@ -61,10 +61,14 @@ class Node:
         walk, self._timer = self.walk, math.inf
         walk.launches = [launch for launch in walk.launches if launch.node is not self]
         site = Site(self.name, self.atlas, walk.policy, walk.runtime, lambda: self.knows_its_use)
-        site = dataclasses.replace(site, may_pool=lambda: walk.is_pooled)
+        site = dataclasses.replace(site, may_pool=lambda: walk.is_pooled, lag_s=self._lag_s)
         holder = Holder(site, lambda _, at: self.wake_by(at), lambda _, launch: launch.end())
         self.party = Ledgers(LEDGER, self.atlas) if self.name == LEDGER else holder
         self.wake_by(walk.now)
+
+    def _lag_s(self):
+        """In a pooled walk each site is behind for a second in five, and others pace themselves."""
+        return 0.2 * (self.walk.is_pooled and (int(self.walk.now) + ord(self.name[0])) % 5 == 0)
 
     def wake_by(self, at):
         if at < self._timer:

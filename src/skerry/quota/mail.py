@@ -2,7 +2,7 @@
 
 Notes for one group share a post. Those that a launch waits for go at once and are read first. The
 rest linger while this process is short of CPU, and are the ones dropped if it falls far behind.
-A leader that is swamped skips old asks, which their sites repeat, so its backlog never outlasts the load.
+A swamped leader skips old asks, which their sites repeat, so no backlog outlasts the load.
 """
 
 import asyncio
