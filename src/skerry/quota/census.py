@@ -37,7 +37,7 @@ STRETCH = 4
 MARGIN = 2
 # After so many in a row that find room but not the rights, it asks every site to send its totals
 # again. That heals a lost payment. Only if all answer and rights are still missing does it recount.
-WIDE_AFTER, WIDE_EVERY_S = 2, 5.0
+WIDE_AFTER, WIDE_EVERY_S, MOST_ASKED = 2, 5.0, 500
 # Rights that the first such round misses may only be on their way, so the next counts after this.
 # A round reads its holders about halfway through.
 IN_FLIGHT_S = 0.5
@@ -184,7 +184,7 @@ class Census:
         if is_wide:
             self._wide_at, self._healed_at = now + WIDE_EVERY_S, math.inf
         depots = picture.depots() if picture.is_pooled else []
-        sites = depots or (self._atlas.sites() if is_wide else picture.possible_holders())
+        sites = depots or (self._everybody() if is_wide else picture.possible_holders())
         awaited = dict.fromkeys([*sites, *self._uncounted, picture.ledger, picture.centre])
         needs = [self._askers[site].ask.need + self._askers[site].idle for site in self._uncounted]
         # A project at its limit is refused without moving any rights.
@@ -226,6 +226,13 @@ class Census:
             count = Count(self._number, incarnation, NOTHING if keeps else amount, is_wide)
             count.reach = Reach.REGION if group in depots else Reach.SITE
             send(group, count, True)
+
+    def _everybody(self) -> list[str]:
+        """In a larger fleet, only those that it knows of. The recount that follows finds the rest."""
+        if len(fleet := self._atlas.sites()) <= MOST_ASKED:
+            return fleet
+        depots = map(self._picture.depot_of, self._atlas.regions)
+        return [*filter(self._atlas.is_site, self._picture.entries), *depots]
 
     def _parts_of(self, recall: Size) -> dict[str, Size]:
         """What the richest should pay. Empty if rights are so scarce that every holder must.
