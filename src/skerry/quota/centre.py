@@ -16,7 +16,6 @@ from skerry.quota import placement
 from skerry.quota.census import Census, Send
 from skerry.quota.exposure import Exposure
 from skerry.quota.habits import generous
-from skerry.quota.idle.map import key_of
 from skerry.quota.notes import Appoint, Ask, Counted, Greeting, Recount, Report, Standing, Verdict
 from skerry.quota.picture import Entry, Picture
 from skerry.quota.pools import levelling
@@ -55,7 +54,7 @@ class Centre:
         self._picture = Picture(site, project_id, is_pooled)
         self._choice = Choice(self._picture, now)
         self._census = Census(self._picture, site.runtime.random.getrandbits(61))
-        self._atlas, self._policy, self._idle_map = site.atlas, site.policy, site.idle_map
+        self._atlas, self._policy = site.atlas, site.policy
         self._is_changed = False
         self._rebalance_at = self._dealt_at = self._deal_at = self._move_at = -math.inf
         self._shed_at, self._has_tried_to_spread = math.inf, False
@@ -223,11 +222,12 @@ class Centre:
         draws = sorted(picture.draws, key=lambda draw: draw.share_of(spare))
         usual = draws[: math.ceil(self._policy.foreseen * len(draws))]
         self.usual_draw = reduce(Size.at_least, usual, NOTHING)
-        # An earlier centre may have left rights at sites that this one has not heard of.
-        held = self._idle_map.holders(key_of(picture.project_id))
-        strangers = self._atlas.nearest_first(picture.centre, held)
-        dealt = (e.name for e in picture.entries.values() if e.share and not e.is_known)
-        self._to_greet = [*dealt, *(name for name, _ in strangers if name not in picture.entries)]
+        depots = list(map(picture.depot_of, self._atlas.regions))
+        holders = (e.name for e in picture.entries.values() if e.share and not e.is_known)
+        self._to_greet = [
+            *holders,
+            *(depot for depot in depots if not picture.entry(depot).is_known),
+        ]
         yield len(picture.entries)
 
     def _level(self, now: float, send: Send) -> None:
