@@ -24,7 +24,7 @@ from fleet import Costs, Fleet
 from leaders import FILL, SPAN_S, Leaders, Pace, TimedRun
 
 from skerry.lab.bench import family
-from skerry.lab.bench.giants import Giant, draw_giant
+from skerry.lab.bench.giants import Giant, draw_giant, giant_for
 from skerry.quota.policy import Policy
 from skerry.quota.rights import read_rights
 
@@ -44,6 +44,8 @@ KINDS = {
         "also_slow=centre,depots,ledger",
     ),
 }
+# One of a crowd: it has servers at most sites of a small fleet, and stays over its limit.
+CROWDED = replace(giant_for(rate=12, servers=600, spare=0), growth=0.3)
 ANSWERS_S = 8.0
 
 
@@ -118,6 +120,10 @@ def tenants(options) -> tuple[TimedRun, list[TimedRun]]:
         for trace in map(load.tenant, range(load.tenant_count)):
             apart = replace(trace, number=f"other-{trace.number}")
             others.append(TimedRun(fleet, policy, apart, seed, leaders, options.beside != "full"))
+    for number in range(options.crowd):
+        trace = draw_giant(CROWDED, options.sites, 1000 * seed + number, seconds)
+        apart = replace(trace, number=f"crowd-{number}")
+        others.append(TimedRun(fleet, policy, apart, seed, leaders, has_room=False))
     trace = draw_giant(giant, options.sites, seed, seconds)
     return TimedRun(fleet, policy, trace, seed, leaders, giant.has_room), others
 
@@ -129,6 +135,7 @@ def main() -> int:
     parser.add_argument("--seconds", type=float, default=60)
     parser.add_argument("--kind", choices=KINDS, default="plain")
     parser.add_argument("--beside", choices=[*family.KINDS, family.FULL], help="other tenants")
+    parser.add_argument("--crowd", type=int, default=0, help="so many others at their limits")
     for name in ("giant", "leaders", "set", "costs"):
         parser.add_argument(f"--{name}", nargs="*", default=[], metavar="NAME=VALUE")
     parser.add_argument("--budget-s", type=float, default=600, help="of CPU time")
@@ -161,7 +168,8 @@ def main() -> int:
     busiest = {"busy%": max(row["busy%"] for row in rows.values())}
     show("all", rows[0] | (total := figures([giant], rows, counts)) | busiest)
     if others:
-        show("others", figures(others, rows, sum((run.counts for run in others), Counter())))
+        show("others", theirs := figures(others, rows, sum((r.counts for r in others), Counter())))
+        total["refused"] += theirs["refused"]
     notes = [(name[6:], n) for name, n in counts.most_common() if name.startswith("notes ")]
     print(", ".join(f"{name} {n}" for name, n in notes[:10]))
     is_slow = giant.has_room and any(row[">500%"] > 5 for row in rows.values())
