@@ -18,6 +18,7 @@ from skerry.mapper import replace
 from skerry.models.quota import NOTHING
 from skerry.models.size import Size
 from skerry.quota.notes import Ask, Count, Counted, Note, Reach, Recount, Standing
+from skerry.quota.pace import Pace
 from skerry.quota.picture import ONE_OF_EACH, Picture
 from skerry.quota.tally import Tally
 
@@ -79,7 +80,8 @@ def _in_scarce_units(recall: Size, pool: Size) -> Size:
 
 
 class Census:
-    def __init__(self, picture: Picture, first_number: int) -> None:
+    def __init__(self, picture: Picture, first_number: int, pace: Pace | None = None) -> None:
+        self._pace = pace or Pace()
         self._picture, self._atlas, self._number = picture, picture.atlas, first_number
         self._askers: dict[str, _Asker] = {}
         self._uncounted: dict[str, int] = {}
@@ -202,11 +204,11 @@ class Census:
         gap_s = max(least_gap_s, GAP_S_PER_SITE * len(awaited), (self._patience_s - PATIENCE_S) / 2)
         # A centre that is behind would take every holder for silent, and ask them all again.
         lag_s = STRETCH * picture.lag_s()
-        gap_s += picture.lag_s() if depots else lag_s
+        gap_s += (picture.lag_s() if depots else lag_s) + 2 * self._pace.lag_s(now)
         self._number += 1
         tickets = {site: asker.ticket for site, asker in self._askers.items() if asker.wants}
         tickets |= {site: max(t, tickets.get(site, 0)) for site, t in self._uncounted.items()}
-        ends_at = now + self._patience_s + lag_s
+        ends_at = now + self._patience_s + lag_s + 2 * self._pace.lag_s(now)
         self._rounds.append(_Round(self._number, now, ends_at, Tally(tickets), awaited, is_wide))
         if now > self._next_at + MOST_PATIENCE_S:
             self._asked_at.clear()

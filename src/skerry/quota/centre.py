@@ -17,6 +17,7 @@ from skerry.quota.census import Census, Send
 from skerry.quota.exposure import Exposure
 from skerry.quota.habits import generous
 from skerry.quota.notes import Appoint, Ask, Counted, Greeting, Recount, Report, Standing, Verdict
+from skerry.quota.pace import Pace
 from skerry.quota.picture import Entry, Picture
 from skerry.quota.pools import levelling
 from skerry.quota.pools.choice import Choice
@@ -48,12 +49,17 @@ MAX_SITES_TO_MOVE = 150
 
 class Centre:
     def __init__(
-        self, site: Site, project_id: str, is_pooled: bool = False, now: float = 0.0
+        self,
+        site: Site,
+        project_id: str,
+        is_pooled: bool = False,
+        now: float = 0.0,
+        pace: Pace | None = None,
     ) -> None:
         self.is_pooled, self._may_pool = is_pooled, site.may_pool
         self._picture = Picture(site, project_id, is_pooled)
         self._choice = Choice(self._picture, now)
-        self._census = Census(self._picture, site.runtime.random.getrandbits(61))
+        self._census = Census(self._picture, site.runtime.random.getrandbits(61), pace)
         self._atlas, self._policy = site.atlas, site.policy
         self._is_changed = False
         self._rebalance_at = self._dealt_at = self._deal_at = self._move_at = -math.inf

@@ -47,9 +47,8 @@ class Hand:
 
     @property
     def lag_s(self) -> float:
-        """How late answers come: its own lag, and in a pooled project that of whom it asks."""
-        customer = self.memory.customer
-        return self.site.lag_s() + (customer.lag_s(self.step.now) if customer else 0.0)
+        """How late answers come: by its own lag, and that of those whom it asks."""
+        return self.site.lag_s() + self.memory.pace.lag_s(self.step.now)
 
     def send(self, group: str, note: Note, is_urgent: bool = False) -> None:
         if group == self.site.name:

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from skerry.models.quota import Rights
 from skerry.quota.centre import Centre
 from skerry.quota.habits import Habits
+from skerry.quota.pace import Pace
 from skerry.quota.pools.customer import Customer
 from skerry.quota.pools.depot import Depot
 from skerry.quota.step import Site, only_advice
@@ -15,6 +16,7 @@ from skerry.quota.waiting import Line
 @dataclass(slots=True)
 class Memory:
     habits: Habits = field(default_factory=Habits)
+    pace: Pace = field(default_factory=Pace)
     line: Line | None = None
     centre: Centre | None = None
     state_at: float = math.inf
@@ -39,7 +41,7 @@ class Memory:
         habits = self.habits
         with only_advice(site.runtime):
             if rights.centre.is_pooled and self.supplier(site, rights, now) and self.customer:
-                patience_s = self.customer.patience_s(habits, rights) + self.customer.lag_s(now)
+                patience_s = self.customer.patience_s(habits, rights) + self.pace.lag_s(now)
             else:
                 patience_s = habits.patience_s(rights, site.policy)
             is_due = patience_s < math.inf and self.line is None

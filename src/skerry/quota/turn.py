@@ -58,8 +58,9 @@ class Turn(Hand):
             self.send(sender, Greeting(wants_report=False))
         if line and sender == (self.speaker or self.centre_name):
             line.asking.note_word_from_centre()
-        if self.depots and sender == (self.supplier or self.centre_name) and self.memory.customer:
-            self.memory.customer.note_lag(envelope.lag_ms / 1000, self.step.now)
+        if envelope.lag_ms and is_pooled:
+            if self.memory.centre or sender == (self.supplier or self.centre_name):
+                self.memory.pace.hear(envelope.lag_ms, self.step.now)
         for note in envelope.notes:
             if not (is_behind and isinstance(note, Report | Position | Stock)):
                 self._hear(sender, envelope.era, note)
@@ -108,7 +109,7 @@ class Turn(Hand):
             if memory.centre:
                 site.announce(draw_name(self.project_id), memory.centre.usual_draw)
         restored_at = last_restore(step.tx, self.project_id) if self.mail else 0
-        lag_ms = int(1000 * site.lag_s()) if self.mail else 0
+        lag_ms = memory.pace.own_ms(site.lag_s(), step.now) if self.mail else 0
         for group, notes in self.mail.items():
             envelope = Envelope(
                 self.project_id, purse.era_to_send(), rights.centre, notes, restored_at, lag_ms
@@ -219,7 +220,7 @@ class Turn(Hand):
             return None
         if memory.centre is None:
             is_pooled = self.purse.rights.centre.is_pooled
-            memory.centre = Centre(site, self.project_id, is_pooled, now)
+            memory.centre = Centre(site, self.project_id, is_pooled, now, memory.pace)
             memory.centre.begin(self.purse.peers(), now, self.send)
         memory.centre.hear(site.name, self.take_report(), now, self.send)
         return memory.centre
@@ -361,7 +362,8 @@ class Turn(Hand):
         # On a fleet that is short of CPU, asking again soon would make it shorter.
         asking.note_ask(need, self.step.now + STRETCH * self.lag_s)
         if self.memory.customer:
-            self.memory.customer.note_ask(not self.speaker, self.step.now)
+            theirs_s = self.memory.pace.lag_s(self.step.now)
+            self.memory.customer.note_ask(not self.speaker, theirs_s, self.step.now)
         if self.speaker:
             return buying.ask_for_launches(self, line, ask)
         if asking.stage is not Stage.NEARBY or self.centre_name == name or self.is_full:

@@ -19,8 +19,6 @@ IN_TOUCH_S = 1.0
 # For so long after a count, rights are scarce and the next count will find its waiting launches.
 # So a depot pauses between asks, or every launch would be the centre's work again.
 SCARCE_S, PAUSE_S = 2.0, 0.25
-# It forgets so much of another's lag each second.
-MOST_LAG_S, LAG_FADES = 1.0, 0.1
 # A burst may need many small pools, which the depot gathers.
 DEPOTS_KNOWN, DEPOTS_KNOWN_TO_A_DEPOT, LOOK_AGAIN_S = 4, 17, 1.0
 
@@ -40,8 +38,6 @@ class Customer:
     quiet_until: float = -math.inf
     """It asks for nothing before then."""
     _counted_at: float = -math.inf
-    _lag_s: float = 0.0
-    _lagged_at: float = -math.inf
     _depots: list[str] = field(default_factory=list)
     _looked_at: float = -math.inf
 
@@ -69,16 +65,9 @@ class Customer:
             self.full_until = now + SCARCE_S
         self._counted_at = now
 
-    def note_lag(self, lag_s: float, now: float) -> None:
-        """Of the one that it asks: its depot, or else the centre."""
-        self._lag_s, self._lagged_at = min(max(lag_s, self.lag_s(now)), MOST_LAG_S), now
-
-    def lag_s(self, now: float) -> float:
-        return max(0.0, self._lag_s - (now - self._lagged_at) * LAG_FADES)
-
-    def note_ask(self, is_depot: bool, now: float) -> None:
+    def note_ask(self, is_depot: bool, lag_s: float, now: float) -> None:
         is_counted = is_depot and now < self._counted_at + SCARCE_S
-        self.quiet_until = now + PAUSE_S * is_counted + 2 * self.lag_s(now)
+        self.quiet_until = now + PAUSE_S * is_counted + 2 * lag_s
 
     def excess(self, spare: Size) -> Size:
         """What goes back to the depot."""
