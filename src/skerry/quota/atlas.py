@@ -102,7 +102,7 @@ class Atlas:
     def depot_of(self, region: str, project_id: str) -> str:
         """Where a site asks when it knows of no holder. Projects differ, to spread the work."""
         sites = self.regions.get(region) or self.sites()
-        depot = pick(sites[: self._hosts.get(region)], project_id + region)
+        depot = pick(sites[: self._hosts.get(region, (len(sites) + 1) // 2)], project_id + region)
         if self.is_out_of_reach(depot):
             return next((site for site in sites if not self.is_out_of_reach(site)), depot)
         return depot
