@@ -230,7 +230,7 @@ class Census:
             send(group, count, True)
 
     def _everybody(self) -> list[str]:
-        """In a larger fleet, only those that it knows of. The recount that follows finds the rest."""
+        """In a large fleet, only those that it knows. The recount that follows finds the rest."""
         if len(fleet := self._atlas.sites()) <= MOST_ASKED:
             return fleet
         depots = map(self._picture.depot_of, self._atlas.regions)

@@ -58,9 +58,9 @@ class Turn(Hand):
             self.send(sender, Greeting(wants_report=False))
         if line and sender == (self.speaker or self.centre_name):
             line.asking.note_word_from_centre()
-        if envelope.lag_ms and is_pooled:
-            if self.memory.centre or sender == (self.supplier or self.centre_name):
-                self.memory.pace.hear(envelope.lag_ms, self.step.now)
+        has_lag = envelope.lag_ms and is_pooled
+        if has_lag and (self.memory.centre or sender == (self.supplier or self.centre_name)):
+            self.memory.pace.hear(envelope.lag_ms, self.step.now)
         for note in envelope.notes:
             if not (is_behind and isinstance(note, Report | Position | Stock)):
                 self._hear(sender, envelope.era, note)
