@@ -1,7 +1,7 @@
 """Deals a lab's processes to its machines by the CPU that the stated load should ask of them."""
 
 import heapq
-from collections import defaultdict
+from collections import Counter, defaultdict
 from random import Random
 
 from msgspec.structs import replace
@@ -13,7 +13,7 @@ from skerry.runtime.errors import Invalid
 
 PEAK_PER_S = 2000
 # From runs of 300 and 1,000 sites (journal/design/many-machines.md). A launch brings its reads.
-SITE_CORES, REGION_NODE_CORES, CORES_A_LAUNCH_A_SECOND = 0.03, 0.15, 0.03
+REPLICA_CORES, REGION_NODE_CORES, CORES_A_LAUNCH_A_SECOND = 0.01, 0.15, 0.03
 # A site that would be more than this share of a machine's load has its nodes on several.
 SPLIT_ABOVE = 0.25
 
@@ -65,7 +65,9 @@ def expected_cores(plan: Plan) -> dict[str, float]:
     shares = launch_shares(list(sizes.values()), Random(plan.settings.seed))
     all_cores = CORES_A_LAUNCH_A_SECOND * min(PEAK_PER_S, LAUNCHES_PER_SITE_S * len(sizes))
     busy = dict(zip(sizes, shares, strict=True))
-    return {site.name: SITE_CORES + all_cores * busy.get(site.name, 0) for site in plan.sites}
+    replicas = Counter(process.site for process in plan.processes if process.role == "site")
+    replicas.update(site.parent for site in plan.sites if site.parent)
+    return {site: REPLICA_CORES * n + all_cores * busy.get(site, 0) for site, n in replicas.items()}
 
 
 def _pieces(plan: Plan) -> list[Piece]:

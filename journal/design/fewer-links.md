@@ -74,6 +74,8 @@ So a method may say that it is steady, and only the beat does.
 
 We did not build a few spare links for each node. The callers of a hot site would still give it thousands, unless both ends agreed first, and that is one more protocol.
 
+A hub of one node would be its site's door to all 19 others of its region, and so keep about 50 links. Sites of under three nodes therefore call through their region. That is from the map, and was not timed.
+
 The links were not what the empty fleet's 23 cores paid for. Site nodes took 21 of them, which is 21 ms a second for each site, on machines that lost up to half of their CPU.
 
 ## The scale check

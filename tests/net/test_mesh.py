@@ -9,7 +9,7 @@ from skerry.net.mesh import Mesh
 from skerry.net.topology import Group, Member, Topology, group_of
 
 
-def fleet_of(count):
+def fleet_of(count, sizes=(3,)):
     def group(name, kind, number, region, size, position):
         names = [f"{name}/{n}" for n in range(size)]
         members = (Member(n, name, n, n, kind == "region" and n < names[2]) for n in names)
@@ -20,7 +20,7 @@ def fleet_of(count):
     for n in range(count):
         region = n % len(centres)
         position = site_position(1, f"s{n}", centres[region])
-        groups.append(group(f"s{n}", "site", n, f"r{region}", 3, position))
+        groups.append(group(f"s{n}", "site", n, f"r{region}", sizes[n % len(sizes)], position))
     return Topology(groups)
 
 
@@ -41,6 +41,14 @@ def test_both_doors_keep_each_other(count):
     kept = kept_by_sites(fleet_of(count), every=7)
     pairs = {(name, peer) for name, peers in kept.items() for peer in peers if peer in kept}
     assert pairs and pairs == {(peer, name) for name, peer in pairs}
+
+
+def test_a_site_of_one_or_two_nodes_is_joined_to_no_other_in_a_large_fleet():
+    topology = fleet_of(1020, sizes=(1, 2, 3))
+    for name, peers in kept_by_sites(topology, every=17).items():
+        sites = {group_of(peer) for peer in peers if peer[0] == "s"} - {group_of(name)}
+        is_small = len(topology.names_in(group_of(name))) < 3
+        assert {len(topology.names_in(site)) for site in sites} <= (set() if is_small else {3})
 
 
 @pytest.mark.parametrize("count", [1000, 5000])

@@ -16,6 +16,8 @@ from skerry.net.topology import Group, IndexPart, Topology, group_of
 # A fleet is large if a site would have more, counting other sites and each of its nodes' two ends
 # of a link to each region. That is from about 385 sites.
 MAX_PEERS = 500
+# In a large fleet, a site with fewer nodes is joined to no other, and calls through its region.
+FEWEST_DOORS = 3
 
 
 class Mesh:
@@ -32,6 +34,8 @@ class Mesh:
     def doors_to(self, site: Group) -> tuple[str, str]:
         """This site's door and that site's. Both are empty if the two are not joined."""
         if self._is_far(site.region) or not site.members:
+            return "", ""
+        if self.is_large and min(len(site.members), len(self._home.members)) < FEWEST_DOORS:
             return "", ""
         return _door(self._home, site), _door(site, self._home)
 
