@@ -69,6 +69,8 @@ The variants took turns on seeds 41 to 43, for 40 s each. No call failed. Each r
 So the doors gain less work than the sites lose, and the tail at a launch's own site shows no clear change. Far launches pay, and their p95 was much worse in two runs of three.
 One burst would explain that, but we did not trace it. A small fleet flatters the links, since its pairs recur.
 
+A second lab had 25 sites, most of them hubs. Its links stayed near 500 from the empty fleet to the peak, rose to 750 under faults, and fell to 570 within 45 s.
+
 The first version also took away the links of the directory's beat, which had counted as busy. The scale check caught that: a region's node had 32 messages a second in place of 23.
 So a method may say that it is steady, and only the beat does.
 
@@ -86,7 +88,7 @@ Before the directory's beat, a region's node had 38 WAN messages a second after 
 
 The check had also been failing unseen. Generated nodes did not take notices, and had passed for nodes of 0.6.0 until that code was deleted.
 
-It now also counts the links that bursts through far sites open, which must be none.
+It now also counts the links that bursts through far sites open, which must be none. Without the first change, 15 regions opened 43.
 
 ## What is left
 
