@@ -88,7 +88,7 @@ def test_each_call_admits_exactly_the_certificates_in_its_row(fleet, node):
         callers = {kind: fleet[caller].identity for kind, caller in CALLERS[node].items()}
         found[name] = {kind for kind, identity in callers.items() if handler.allow(identity)}
         wanted[name] = RIGHTS[name] & callers.keys()
-        if node == REGION and "own region" in RIGHTS[name]:
+        if node == REGION and "own region" in RIGHTS[name] and name != "store.witness":
             wanted[name].add("peer")
     assert found == wanted
 

@@ -12,6 +12,7 @@ from skerry.store.operations import Operations
 from skerry.store.replica import Replica
 from skerry.store.routing import RoutingStore
 from skerry.store.spares import Spares
+from skerry.store.witnesses.outside import OutsideWitnesses, invite_while_short
 
 __all__ = [
     "Store",
@@ -41,6 +42,8 @@ async def open_store(
     Operations(rpc, replica)
     if rpc.identity.role == "site":
         Spares(rpc, replica)
+        invite_while_short(rpc, replica)
+    OutsideWitnesses(rpc, disk)
     return RoutingStore(runtime, rpc, replica)
 
 

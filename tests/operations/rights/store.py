@@ -13,7 +13,8 @@ RIGHTS = {
     "raft.9": PEER,
     "store.forward": PEER,
     "store.party": PEER,
-    "store.witness": OWN_AGENT,
+    "store.witness": OWN_AGENT | {"own region"},
+    "store.invite_witness": set(),
     # A hub and its parent may make each of these but the status and the vouch, and no other site.
     "hubs.to_parent": set(),
     "hubs.to_hub": set(),

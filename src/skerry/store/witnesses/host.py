@@ -17,6 +17,7 @@ import msgspec
 from msgspec.structs import replace
 
 from skerry.net.rpc import Rpc
+from skerry.runtime import Runtime
 from skerry.runtime.backoff import Backoff
 from skerry.runtime.disk import Disk
 from skerry.runtime.errors import Invalid, SkerryError
@@ -78,8 +79,6 @@ def files_of(hosts: list[str]) -> dict[str, str]:
 
 
 class ReplicaWitness:
-    _file: _File
-
     def __init__(
         self,
         rpc: Rpc,
@@ -88,10 +87,14 @@ class ReplicaWitness:
         runs_a_node: RunsANode | None = None,
         host: str = "",
         file_name: str = FILE_NAME,
+        site: str = "",
+        runtime: Runtime | None = None,
     ) -> None:
         """`directory` gives the data directory's identity, which changes if it proves a copy."""
         self._host, self._file_name = host or rpc.name, file_name
-        self._rpc, self._runtime, self._disk, self._directory = rpc, rpc.runtime, disk, directory
+        self._rpc, self._disk, self._directory = rpc, disk, directory
+        self._site, self.runtime = site or rpc.site, runtime or rpc.runtime
+        self._file = _File("", "")
         self._runs_a_node = runs_a_node
         self._storing = asyncio.Lock()
         self._polled: set[str] = set()
@@ -99,12 +102,16 @@ class ReplicaWitness:
         # In a row. A write that fails counts as the most.
         self._slow_writes = 0
         self._writing_since = math.inf
+        rpc.topology.watch(lambda _: self._has_news.set())
+
+    @property
+    def is_seated(self) -> bool:
+        return seat_of(self._name(), self._file.token) in self._file.stored.seats
 
     async def run(self) -> None:
-        rpc, backoff = self._rpc, self._backoff()
+        backoff, self._polled = self._backoff(), set()
         self._file = await self._load() or self._blank()
-        rpc.topology.watch(lambda _: self._has_news.set())
-        self._runtime.spawn(self._keep_trying_the_disk(), "try the witness's disk")
+        self.runtime.spawn(self._keep_trying_the_disk(), "try the witness's disk")
         while True:
             self._has_news.clear()
             # Its disk would go back together with that node's, and so prove nothing about it.
@@ -134,14 +141,14 @@ class ReplicaWitness:
                         await self._write(self._file)
 
     def _has_disk_trouble(self) -> bool:
-        writing_s = self._runtime.clock.monotonic() - self._writing_since
+        writing_s = self.runtime.clock.monotonic() - self._writing_since
         return self._slow_writes >= MAX_SLOW_WRITES or writing_s > HUNG_WRITE_S
 
     def _attend_every_node(self) -> None:
-        for node in self._rpc.topology.names_in(self._rpc.site):
-            if node not in self._polled:
+        for node in self._rpc.topology.names_in(self._site):
+            if node not in self._polled and self._rpc.topology.member(node):
                 self._polled.add(node)
-                self._runtime.spawn(self._attend(node), "witness a replica")
+                self.runtime.spawn(self._attend(node), "witness a replica")
 
     async def _attend(self, node: str) -> None:
         nonce, backoff = 0, self._backoff()
@@ -159,7 +166,9 @@ class ReplicaWitness:
             if node:
                 asked = await rpc.call(node, POLL, poll, HOLD_S + ANSWER_MARGIN_S)
             else:
-                asked = await rpc.call_group(rpc.site, POLL, poll, OFFERS_HOLD_S + ANSWER_MARGIN_S)
+                asked = await rpc.call_group(
+                    self._site, POLL, poll, OFFERS_HOLD_S + ANSWER_MARGIN_S
+                )
             backoff.reset()
             if asked:
                 await self._store(asked[1])
@@ -167,7 +176,7 @@ class ReplicaWitness:
         except SkerryError:
             await backoff.pause()
         except OSError as error:
-            log.warning("cannot be a witness of %s for now: %s", rpc.site, error)
+            log.warning("cannot be a witness of %s for now: %s", self._site, error)
             await asyncio.sleep(UNFIT_PAUSE_S if node is None else MAX_BACKOFF_S + HOLD_S)
         return nonce
 
@@ -179,8 +188,8 @@ class ReplicaWitness:
                 self._file = file
 
     async def _write(self, file: _File) -> None:
-        writer = FrameWriter(self._runtime.secret_bytes(SALT_BYTES))
-        began = self._writing_since = self._runtime.clock.monotonic()
+        writer = FrameWriter(self.runtime.secret_bytes(SALT_BYTES))
+        began = self._writing_since = self.runtime.clock.monotonic()
         try:
             await self._disk.replace(self._file_name, [writer.header(MAGIC), writer.frame(file)])
         except OSError:
@@ -188,7 +197,7 @@ class ReplicaWitness:
             raise
         finally:
             self._writing_since = math.inf
-        is_slow = self._runtime.clock.monotonic() - began > SLOW_WRITE_S
+        is_slow = self.runtime.clock.monotonic() - began > SLOW_WRITE_S
         self._slow_writes = self._slow_writes + 1 if is_slow else 0
 
     async def _load(self) -> _File | None:
@@ -200,13 +209,13 @@ class ReplicaWitness:
                 await self._disk.replace(self._file_name, [data])
                 return file
         except (OSError, Damaged, Invalid) as error:
-            log.warning("cannot use what it witnessed of %s: %s", self._rpc.site, error)
+            log.warning("cannot use what it witnessed of %s: %s", self._site, error)
         return None
 
     def _is_seated(self) -> bool:
         if self._file.owner != self._owner():
             self._file = self._blank()
-        return seat_of(self._name(), self._file.token) in self._file.stored.seats
+        return self.is_seated
 
     def _name(self) -> str:
         """A leader of 0.7.0 seats a lab's agent under the agent's own name."""
@@ -214,10 +223,10 @@ class ReplicaWitness:
         return agent if seat_of(agent, self._file.token) in self._file.stored.seats else self._host
 
     def _owner(self) -> str:
-        return f"{self._rpc.site} {self._directory()}"
+        return f"{self._site} {self._directory()}"
 
     def _blank(self) -> _File:
-        return _File(self._owner(), self._runtime.secret_bytes(8).hex())
+        return _File(self._owner(), self.runtime.secret_bytes(8).hex())
 
     def _backoff(self) -> Backoff:
-        return Backoff(self._runtime.random, FIRST_BACKOFF_S, MAX_BACKOFF_S)
+        return Backoff(self.runtime.random, FIRST_BACKOFF_S, MAX_BACKOFF_S)

@@ -52,6 +52,8 @@ class Panel:
         self._last_genuine: tuple[Statement, bytes] | None = None
         # Kept by the caller: until when each host that could be a witness counts as present.
         self.present_until: dict[str, float] = {}
+        # Those of them that are nodes at other sites.
+        self.outsiders: set[str] = set()
 
     def present(self, now: float) -> list[str]:
         return sorted(seat for seat, until in self.present_until.items() if now < until)

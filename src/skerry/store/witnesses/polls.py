@@ -12,7 +12,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from skerry.net.rpc import Method, Rpc
-from skerry.net.topology import Identity
+from skerry.net.topology import Identity, Topology
 from skerry.runtime.errors import Elsewhere
 from skerry.store.messages import Stage, Statement
 from skerry.store.raft import Raft
@@ -55,6 +55,17 @@ def seat_of(host: str, token: str) -> str:
     return f"{host}#{token}"
 
 
+def outsiders_of(topology: Topology, name: str) -> list[str]:
+    """The nodes that may be that site's witnesses. One that stands there may share a disk."""
+    site = topology.find(name)
+    group = (
+        topology.find(site.parent or site.region)
+        if site and site.kind == "site" and not site.retired
+        else None
+    )
+    return [member.name for member in group.members if member.site != name] if group else []
+
+
 class WitnessPolls:
     def __init__(self, rpc: Rpc, raft: Raft, hear: Callable[[str, int, Statement], None]) -> None:
         self._rpc, self._raft, self._panel, self._hear = rpc, raft, raft.panel, hear
@@ -63,8 +74,17 @@ class WitnessPolls:
         self._agent_of: dict[str, str] = {}
         self._announced = 0, False
         self._distrusted_until: dict[str, float] = {}
-        rpc.serve(POLL, self._poll, lambda peer: peer.role == "agent" and peer.site == rpc.group)
+        rpc.serve(POLL, self._poll, self._may_witness)
         rpc.on_disconnect(self._lose)
+
+    def _may_witness(self, peer: Identity) -> bool:
+        """A former parent's node may go on until it has been told that it lost its seat."""
+        if peer.role == "agent":
+            return peer.site == self._rpc.group
+        is_known = peer.name in self._agent_of or peer.name in map(
+            host_of, self._raft.witnessing.seats
+        )
+        return is_known or peer.name in outsiders_of(self._rpc.topology, self._rpc.group)
 
     def announce(self) -> None:
         """Pass on a new question. A change of leader ends every poll, as their holds differ."""
@@ -77,7 +97,9 @@ class WitnessPolls:
 
     async def _poll(self, agent: Identity, poll: Poll) -> tuple[int, Statement] | None:
         # A host's own certificate has no such name, so one machine cannot take two seats.
-        host = poll.host if poll.host and agent.name.startswith(f"{agent.site}/") else agent.name
+        is_host = agent.role == "agent"
+        is_shared = is_host and poll.host and agent.name.startswith(f"{agent.site}/")
+        host = poll.host if is_shared else agent.name
         raft, panel, seat = self._raft, self._panel, seat_of(host, poll.token)
         self._agent_of[host] = agent.name
         if seat in poll.stored.seats:
@@ -92,6 +114,9 @@ class WitnessPolls:
         is_unfit = poll.has_disk_trouble or self._is_distrusted(host)
         # It would take no question from this leader.
         is_unfit |= raft.leadership is not None and poll.stored.since > raft.log.position
+        if not is_host:
+            panel.outsiders.add(host)
+            is_unfit |= host not in outsiders_of(self._rpc.topology, self._rpc.group)
         if seat not in panel.present_until or is_unfit:
             for former in self._seats_of(host):
                 del panel.present_until[former]

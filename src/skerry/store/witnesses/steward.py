@@ -22,6 +22,8 @@ from skerry.store.witnesses.panel import Panel, highest, host_of, in_force
 # Two store each note, and a recovery hears them all, so one that forgets is found out. With fewer
 # than four, one rack of two would always hold all but one of them.
 STORED_BY, FEWEST_SEATS, MOST_SEATS = 2, 4, 6
+# Of nodes at other sites, for a site with fewer hosts than that.
+OUTSIDE_SEATS = 3
 MIN_VOTERS = 3
 NEXT_STEP_S = 0.02
 # For this long a rack that has returned has no witness, and another may have them all.
@@ -51,6 +53,13 @@ def spread(present: list[str]) -> tuple[str, ...]:
     return tuple(sorted(ordered)) if len(ordered) >= FEWEST_SEATS else ()
 
 
+def with_outsiders(hosts: list[str], outside: list[str]) -> tuple[str, ...]:
+    """Hosts that are enough to store a note sit too, so that a death in a cut holds nothing up."""
+    if len(outside) < OUTSIDE_SEATS:
+        return ()
+    return tuple(sorted(outside[:OUTSIDE_SEATS] + hosts * (len(hosts) >= STORED_BY)))
+
+
 class Steward:
     def __init__(
         self, stable: Stable, timing: Timing, leadership: Leadership, panel: Panel, now: float
@@ -64,6 +73,8 @@ class Steward:
         self._present: list[str] = []
         # The latest hosts that seats were spread over, and those seats.
         self._spread: tuple[list[str], tuple[str, ...]] = [], ()
+        # The latest voters, and whether they may have witnesses.
+        self._judged: tuple[tuple[str, ...], bool] = (), False
         # Tickets that some witness holds to be void, perhaps on an earlier leader's word.
         self._void: dict[str, int] = {}
         # By each replica that was left out: the index of that, its wait, and when the wait ends.
@@ -75,6 +86,13 @@ class Steward:
 
     def long_left_out(self, now: float) -> tuple[str, ...]:
         return self._left_out_though_heard() if now - self._all_in_sync_at > LONG_OUT_S else ()
+
+    def lacks_hosts(self, now: float) -> bool:
+        """Whether it wants witnesses from outside. Hosts that are only starting come first."""
+        if len(self._present) >= FEWEST_SEATS and not self._panel.outsiders:
+            return False
+        hosts = sum(host_of(seat) not in self._panel.outsiders for seat in self._present)
+        return hosts < FEWEST_SEATS and self._may_have_seats() and now - self._began_at > SETTLE_S
 
     def review(self, now: float) -> None:
         if not self._left_out_though_heard():
@@ -159,8 +177,7 @@ class Steward:
         return False
 
     def _choose_seats(self, witnessing: Witnessing, now: float) -> tuple[str, ...]:
-        voters = self._log.config.voters
-        if len(voters) < MIN_VOTERS or any(map(node_of, voters)):  # No witness can reach that one.
+        if not self._may_have_seats():
             return ()
         present, seats = self._panel.present(now), witnessing.seats
         if present != self._present:
@@ -171,8 +188,17 @@ class Steward:
         if self._expects_more_hosts(now):
             return ()
         if present != self._spread[0]:
-            self._spread = present, spread(present)
+            outside = [seat for seat in present if host_of(seat) in self._panel.outsiders]
+            hosts = [seat for seat in present if seat not in outside]
+            self._spread = present, spread(hosts) or with_outsiders(hosts, outside)
         return self._spread[1]
+
+    def _may_have_seats(self) -> bool:
+        """No witness can reach a voter at a hub's parent."""
+        voters = self._log.config.voters
+        if voters is not self._judged[0]:
+            self._judged = voters, len(voters) >= MIN_VOTERS and not any(map(node_of, voters))
+        return self._judged[1]
 
     def _expects_more_hosts(self, now: float) -> bool:
         """Those that are first back from a power cut may all be in one rack."""
