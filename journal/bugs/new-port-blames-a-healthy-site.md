@@ -1,20 +1,22 @@
-# A new port can wait 7 s and blame a healthy site
+# A new port could wait 7 s and blame a healthy site
 
-**Open.** No fix has been tried.
+**Found by** a model, running the check from outside. Two later runs had seven such 503s of ports and floating addresses, on cores with no idle time.
 
-**Found by** a model, running the check from outside.
+**How it showed.** A request took 7 s, and got "Cannot prepare site-N", "Port could not leave site-N" or "Other requests took the quota".
 
-**How it shows.** In four recorded runs on crowded cores, making a port took 7 s and got 503 "Cannot prepare site-N", once with no node down.
-The refusal comes before the port is made, so the request can be repeated. An earlier sighting was of a project that raced at its port quota.
+**Cause,** from the calls around each in the record. A site makes one exchange at a time for a project, and each took 0.6 to 1.5 s on those cores.
 
-**Likely cause,** by reading. `Networks.prepare`, in `networks/service.py`, waits for the site for what is left of the request's 8 s, less 1 s.
-That gives the 7 s. Meanwhile the site's `Copier` exchanges with the region, one exchange at a time for a project, and may recall allowances from
-other sites. Each such call may take 3 s, and `_gain_room` goes on for 8 s of its own. The site uses the caller's deadline to order its waiters,
-but does not answer by it. So the endpoint gives up first and names the site, whoever was slow. It is not known which step was slow in those runs,
-or whether it happens on idle cores.
+| Calls | What they waited for |
+|---|---|
+| Three | Two requests wanted one port at different sites. A move took up to five exchanges in turn, and either request could take the port away before the other had used it. |
+| Two | New ports of a project at its quota. Each want of an allowance is an exchange of its own, and queued behind those of moves and edits. |
+| Two | The region's leader was paused twice, and each try at it took 3 s. |
 
-**To try.** Have the site answer just before the caller's deadline, and say whom it awaits. That would mend the message, but not the wait.
-`verification/record/checks/service.py` takes this refusal for crowding once it has lasted over 4 s, and reports it only as a note.
+The site did not answer by its caller's deadline. So the endpoint gave up first and named the site, whoever was slow.
 
-**Test.** `tests/networks/test_open_slow_region.py` is expected to fail. Another site has the project's only allowance, and each answer of the region comes 2.5 s late.
-The port gets that refusal after 7.0 s, and with answers 2 s late it is made after 6.3 s. So a slow region is enough, though it may not have been the cause in those runs.
+**Fix.** The site answers just before that deadline, and says that it awaits the region. A launch now [has its port promised](../design/moved-ports.md), so none takes it from another, and waits for no exchange.
+Most edits no longer cost a site an exchange.
+
+**Left.** An attachment and a floating address still wait for three exchanges, and can take a port from each other. A project at its quota can still run out of time.
+
+**Test.** `tests/networks/test_slow_region.py`, which failed before.

@@ -247,6 +247,7 @@ def test_a_site_that_is_cut_between_a_version_and_its_plan_goes_on(fleet, neutro
     far.port(network)
     server_id = far.client.boot(site=FAR, **in_groups("web") | on(network))
     monkeypatch.setattr(Copier, "_exchange_in_turn", lose)
+    monkeypatch.setattr(Copier, "_read_plan", lose)
     missed = neutron.make(GROUP, name="missed")
     cut(fleet, for_s=0)
     monkeypatch.undo()

@@ -230,11 +230,18 @@ class NetworkNames(DirectoryRecord, kw_only=True, frozen=True):
     # If nothing that sites need has changed since some version: this sequence, and that version.
     # A restore logs the record again under another sequence, which every site then needs.
     quiet: tuple[int, int] = (0, 0)
+    # The same, if all that they need can be read, and none need speak to the region.
+    readable: tuple[int, int] = (0, 0)
 
     @property
     def edited_at(self) -> int:
         """The oldest version that has the present groups, networks and limits."""
         return self.quiet[1] if self.quiet[0] == self.sequence else self.sequence
+
+    @property
+    def due_at(self) -> int:
+        """A site that has not stated its share since this version must do so."""
+        return self.readable[1] if self.readable[0] == self.sequence else self.edited_at
 
 
 @model("network_names_part", home="any", key=("project_id", "number"))
@@ -334,6 +341,13 @@ class PlanCopy(Record, kw_only=True, frozen=True):
 
     project_id: str
     plan: Plan
+    # If the site has only read it: the version that came with its last exchange.
+    read_after: int = 0
+
+    @property
+    def stated_at(self) -> int:
+        """The site has heard of all moves, grants and overdrafts from before this version."""
+        return self.read_after or self.plan.version
 
 
 @model("seen_plan", home="site", key=("project_id",), is_cached=True)

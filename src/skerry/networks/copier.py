@@ -36,6 +36,7 @@ from skerry.networks.asking import KEEP_S, PAUSE_S, RECALL_S, STEP_S, ask_each, 
 from skerry.networks.blocks.holding import leaving, running_low
 from skerry.networks.blocks.seeking import Seeker
 from skerry.networks.departures import Departures, is_meant, must_stay
+from skerry.networks.fetching import HeldPlans
 from skerry.networks.following import Follower
 from skerry.networks.pieces import Pieces
 from skerry.networks.protocol import (
@@ -50,12 +51,14 @@ from skerry.networks.protocol import (
     Statement,
     Want,
 )
-from skerry.networks.standings import Settle, take
+from skerry.networks.standings import Settle, take, take_read
 from skerry.runtime import errands
 from skerry.runtime.backoff import Backoff
 from skerry.runtime.errors import Elsewhere, SkerryError, Unavailable
 
 PROJECTS_AT_ONCE = 32
+# So that an endpoint hears whom its site awaits, and does not take that site for silent.
+ANSWER_EARLY_S = 0.3
 
 
 class Holders(NamedTuple):
@@ -106,6 +109,7 @@ class Copier:
         self._noted: dict[str, None] = {}
         self._busy, self._first_tries = set[str](), asyncio.Semaphore(PROJECTS_AT_ONCE)
         self._seeker = Seeker(homes, self._exchange, holders.require_all_known)
+        self._held = HeldPlans(homes)
         Follower(homes)
         serve_at_leader(homes, protocol.PREPARE, self._prepare)
         serve_at_leader(homes, protocol.FIND_HOLDER, self._find_holder)
@@ -130,7 +134,14 @@ class Copier:
             self._homes.runtime.keep("prepare for a project", self._run_rounds, project_id, kind)
         waiter = _Waiter(token, deadline)
         self._next_rounds.setdefault((project_id, kind), []).append(waiter)
-        if refusal := await asyncio.shield(waiter.outcome):
+        await asyncio.wait([waiter.outcome], timeout=max(left_s - ANSWER_EARLY_S, left_s / 2))
+        if not waiter.outcome.done():
+            region = project_region(self._homes.topology, project_id)
+            return (
+                f"The request ran out of time while {self._homes.site} asked {region} about the "
+                "project's networks. Nothing was done. Try again."
+            )
+        if refusal := waiter.outcome.result():
             self._require_leader()
         if refusal is None or isinstance(refusal, Unavailable):
             return refusal.message if refusal else None
@@ -243,7 +254,7 @@ class Copier:
         await self._admit(inquiry.token, project_id)
 
         def is_behind() -> bool:
-            return (shares.copy_of(homes.local, project_id) or Plan()).version < inquiry.version
+            return (shares.stated_at(homes.local, project_id) or 0) < inquiry.version
 
         if is_behind():
             async with self._turn(project_id):
@@ -313,7 +324,7 @@ class Copier:
         statement = Statement(
             join,
             want,
-            copy.version if copy else None,
+            shares.stated_at(homes.local, project_id),
             share.used,
             block_wants,
             self._low(share, copy),
@@ -427,6 +438,14 @@ class Copier:
         return must_stay(names, site) or (not share.joined_at and is_meant(local, names, site))
 
     def _is_due(self, project_id: str) -> bool:
+        return self._must_state(project_id) or self._is_behind(project_id)
+
+    def _is_behind(self, project_id: str) -> bool:
+        local = self._homes.local
+        copy = shares.copy_of(local, project_id)
+        return bool(copy and copy.version < shares.names_in(local, project_id).edited_at)
+
+    def _must_state(self, project_id: str) -> bool:
         local = self._homes.local
         if self._lacks_join(project_id):
             return True
@@ -437,7 +456,8 @@ class Copier:
             return is_unconfirmed
         return (
             (copy := shares.copy_of(local, project_id)) is None
-            or copy.version < shares.names_in(local, project_id).edited_at
+            or (shares.stated_at(local, project_id) or 0)
+            < shares.names_in(local, project_id).due_at
             or local.query(ChangedItem).where(project_id=project_id).first() is not None
             or not set(self._low(share, copy)) <= set(share.spent)
             or bool(_owed(share))
@@ -463,6 +483,8 @@ class Copier:
     async def _try(self, project_id: str) -> bool:
         homes = self._homes
         with suppress(SkerryError):
+            if not self._must_state(project_id) and await self._read_plan(project_id):
+                return True
             if self._lacks_join(project_id):
                 for_ports = must_stay(shares.names_in(homes.local, project_id), homes.site)
                 await homes.write_now(lambda tx: shares.join(tx, project_id, for_ports))
@@ -473,6 +495,18 @@ class Copier:
             await self._exchange(project_id)
             return all([await self._relabel(self._as_last_renamed(item)) for item in changed])
         return False
+
+    async def _read_plan(self, project_id: str) -> bool:
+        """That costs its region no commit. False if what it finds needs a statement after all."""
+        homes = self._homes
+        async with self._turn(project_id):
+            if (before := shares.copy_of(homes.local, project_id)) and self._is_behind(project_id):
+                wanted = shares.names_in(homes.local, project_id).edited_at
+                plan = await self._held.fetch(None, project_id, wanted, STEP_S)
+                if plan.version < wanted or not edits.needs_no_statement(before, plan):
+                    return False
+                await homes.write_now(partial(take_read, before, plan, project_id))
+        return True
 
     def _as_last_renamed(self, item: ChangedItem) -> ChangedItem:
         """If the answer itself has noted it again, the copy that came with that is as new as the

@@ -127,6 +127,16 @@ def withdrawn(before: Plan, after: Plan) -> dict[str, set[str]]:
     return {item_id: on for item_id, on in usable(before).items() if item_id not in kept}
 
 
+def needs_no_statement(before: Plan, after: Plan) -> bool:
+    """Whether no site's ports, blocks or allowances depend on the difference."""
+    is_alike = (before.limits, before.closing, before.moved) == (
+        after.limits,
+        after.closing,
+        after.moved,
+    )
+    return is_alike and not (withdrawn(before, after) or renamed(before, after))
+
+
 def counts_in(plan: Plan) -> Counter[str]:
     counts = Counter(item.kind() for item in plan.items.values())
     if DEFAULT_GROUP not in plan.items:

@@ -192,7 +192,8 @@ class PlanHome:
             message = "The project's networks keep changing. Nothing was done. Try again."
             raise Unavailable(message, needs_version=before.version)
         renamed = tuple(edits.renamed(before, after))
-        plan, size = self._store(tx, change.project_id, after, bool(renamed))
+        is_readable = bool(before.version) and edits.needs_no_statement(before, after)
+        plan, size = self._store(tx, change.project_id, after, bool(renamed), is_readable)
         # Its first edit since the upgrade cuts a plan anew, which is not the project's doing.
         is_free = change.edit.limits or (before.items and plan.is_cut_evenly > before.is_cut_evenly)
         wait_s = 0.0 if is_free else self._pace.charge(change.project_id, plan.version, size)
@@ -350,14 +351,16 @@ class PlanHome:
         project_id: str,
         plan: Plan,
         renames: bool = False,
+        is_readable: bool = False,
         is_quiet: bool = False,
     ) -> tuple[Plan, int]:
         """Gives it with its new version, and about how many bytes other sites must be sent.
 
-        Every site that has a copy fetches it, unless it `is_quiet`.
+        Every site that has a copy fetches it, unless it `is_quiet`. Each also states its share,
+        unless it `is_readable`.
         """
         if (plan.moved or plan.deleted) and fleet_uses(tx, V0_9):
-            plan = self._put_moves_in_table(tx, project_id, plan)
+            plan, is_readable = self._put_moves_in_table(tx, project_id, plan), False
         old, size = names_in(tx, project_id), 0
         names = self._names_of(tx, project_id, plan, renames)
         names = replace(
@@ -372,6 +375,8 @@ class PlanHome:
         plan = replace(plan, version=version, is_cut_evenly=fleet_uses(tx, V0_9))
         size += storage.save(tx, StoredPlan(project_id=project_id, plan=plan, closes_since=since))
         names = replace(names, quiet=(version, old.edited_at) if is_quiet else (0, 0))
+        is_readable = (is_readable or is_quiet) and fleet_uses(tx, V0_9)
+        names = replace(names, readable=(version, old.due_at) if is_readable else (0, 0))
         logged = log.append(tx, self._origin, NetworkNames, (project_id,), without_parts(names))
         return plan, size + len(logged or b"")
 
@@ -399,6 +404,7 @@ class PlanHome:
             port_sites=moves.sites_in(self._homes.topology, plan),
             has_parts=bool(old and old.has_parts),
             quiet=old.quiet if old else (0, 0),
+            readable=old.readable if old else (0, 0),
             last_move=max([old.last_move if old else 0, *moved_at]),
         )
         if renames or (old and old.has_renamed):

@@ -141,15 +141,14 @@ def serve_shares(homes: Homes, require_all_known: Callable[[Reader], None]) -> N
             others = (row for row in told if moves.first_site(homes.topology, row.id) != site)
             join = replace(join, arrived=tuple(MovedPort(row.port, site) for row in others))
             newest = max((row.id for row in rows if row.revision <= reader.restored_at), default="")
-        rank = (copy.version if copy else 0, is_sure, newest)
+        rank = (stored.stated_at if stored else 0, is_sure, newest)
         deleted = tuple(map(moves.packed, deleted_at(reader, share)))
         if share.moved_at:
             trails = reader.query(Trail).where(project_id=share.project_id)
             moved = {t.id: MovedPort(t.port, t.site, t.version) for t in trails if t.port}
             copy = replace(copy or Plan(), moved=moved)
-        return _Held(
-            replace(join, blocks=blocks, doubted=doubted, rank=rank), copy, is_sure, deleted
-        )
+        join = replace(join, blocks=blocks, doubted=doubted, rank=rank)
+        return _Held(join, copy, is_sure, deleted)
 
     def held_after(reader: Reader, after: str) -> Iterator[_Held]:
         require_all_known(reader)
@@ -235,7 +234,7 @@ def _merge(tx: Transaction, site: str, held: _Held) -> None:
         returned=highest(known.returned, said.returned),
         doubted=said.doubted,
         arrived=(*said.arrived, *(each for each in moved.moved.values() if each.site == site)),
-        moved_at=max(said.moved_at, copy.version),
+        moved_at=max(said.moved_at, said.rank[0]),
         rank=said.rank,
     )
 

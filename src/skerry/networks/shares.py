@@ -125,10 +125,15 @@ def deleted_at(reader: Reader, share: Share) -> dict[str, int]:
     return {key: at for key, at in share.gone.items() if not reader.row(PortRow, key)}
 
 
-def moves_heard(reader: Reader, project_id: str) -> int:
-    """A plan comes with every earlier move."""
+def stated_at(reader: Reader, project_id: str) -> int | None:
+    """The version of the plan at the site's last exchange. None if it has no copy."""
     copy = reader.get(PlanCopy, project_id)
-    return max(share_of(reader, project_id).moved_at, copy.plan.version if copy else 0)
+    return copy.stated_at if copy and copy.revision > reader.restored_at else None
+
+
+def moves_heard(reader: Reader, project_id: str) -> int:
+    copy = reader.get(PlanCopy, project_id)
+    return max(share_of(reader, project_id).moved_at, copy.stated_at if copy else 0)
 
 
 def hold(tx: Transaction, project_id: str, holder_id: str, old: Set[str], new: Set[str]) -> None:

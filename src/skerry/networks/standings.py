@@ -74,6 +74,13 @@ def take(statement: Statement, standing: Standing, settle: Settle, tx: Transacti
         shares.thaw(tx, project_id, {each.port.id for each in statement.leaving})
 
 
+def take_read(before: Plan, plan: Plan, project_id: str, tx: Transaction) -> None:
+    """A later plan that came with no exchange."""
+    held = tx.get(PlanCopy, project_id)
+    if held and held.revision > tx.restored_at and held.plan.version == before.version:
+        tx.put(PlanCopy(project_id=project_id, plan=plan, read_after=held.stated_at))
+
+
 def _news(tx: Transaction, statement: Statement, standing: Standing) -> tuple[Moves, bool]:
     """With whether that is all that the site should know."""
     if standing.moves is None:

@@ -75,7 +75,7 @@ async def create(services: Services, request: Request) -> Response:
         )
     except NotFound:
         raise edits.not_found(Network.noun(), body.network_id) from None
-    site = site or await sites.site_for_new_port(services, request, project_id, nic)
+    site = site or await sites.site_for_new_port(services, project_id, nic)
     if site == services.homes.site:
         services.quota.lookout.warn(request.caller, Sign.PORT)
     version = networks.names(project_id).edited_at

@@ -18,7 +18,6 @@ from skerry.directory.placement import UUID_ID
 from skerry.listing.query import MAX_PAGE_ROWS
 from skerry.models.ports import NicOrder
 from skerry.networks.ids import EXTERNAL_NETWORK
-from skerry.networks.shares import share_of
 from skerry.runtime.errors import Forbidden, Invalid, NotFound, SkerryError
 
 MAX_SORTED_ROWS = 3000
@@ -116,22 +115,14 @@ def hinted_sites(
     return sorted(dict.fromkeys(hints), key=lambda name: name != preferred)
 
 
-async def site_for_new_port(
-    services: Services, request: Request, project_id: str, nic: NicOrder
-) -> str:
-    """At the project's own sites, or where its network is hinted or in use, as its server is
-    then most likely to be there.
+async def site_for_new_port(services: Services, project_id: str, nic: NicOrder) -> str:
+    """One of the project's own sites, or of its network's hints, as its server is likely there.
 
     A free port follows its server, so the endpoint's own site does if none of those answers.
     """
     homes = services.homes
     hinted = hinted_sites(services, project_id, [nic], homes.site)
-    if not (liked := first_choices(project_sites(homes, project_id), hinted)):
-        if nic.network_id in share_of(homes.local, project_id).blocks:
-            return homes.site
-        joins = await services.networks.joins(request.caller, project_id)
-        users = {join.site for join in joins if nic.network_id in join.blocks}
-        liked = [site for site in homes.topology.served_around(homes.site) if site in users]
+    liked = first_choices(project_sites(homes, project_id), hinted)
     if liked[:1] in ([], [homes.site]):
         return homes.site
 

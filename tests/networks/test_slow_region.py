@@ -1,4 +1,4 @@
-"""An open bug of new ports. The case that passes is the same with a region that is less slow."""
+"""A site that awaits a slow region says so before its endpoint gives up."""
 
 import asyncio
 
@@ -7,12 +7,9 @@ import pytest
 from skerry.networks.copier import Copier
 
 FAR = "site-004"
-BLAMED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/new-port-blames-a-healthy-site.md"
-)
 
 
-@pytest.mark.parametrize("late_s", [1, pytest.param(2.5, marks=BLAMED)])
+@pytest.mark.parametrize("late_s", [1, 2.5])
 def test_a_port_that_awaits_a_slow_region_blames_no_healthy_site(
     fleet, neutron, monkeypatch, late_s
 ):
