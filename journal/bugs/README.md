@@ -142,7 +142,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A network with many subnets stopped a site](many-subnets-stopped-a-site.md)
 - [A new authority voided a lost region's last copies](new-authority-voided-trustees-copies.md)
 - [A new leader's refusal blamed a healthy site](new-leader-blamed-a-healthy-site.md)
-- [A new port can wait 7 s and blame a healthy site](new-port-blames-a-healthy-site.md)
+- [A new port could wait 7 s and blame a healthy site](new-port-blames-a-healthy-site.md)
 - [A new port got its network's settings from before a confirmed edit](new-port-misses-a-confirmed-edit.md)
 - [A new server on an overdue host lacked that host's mark](new-server-lacked-its-hosts-mark.md)
 - [A new site takes the quota that a roll has freed](new-site-stalls-a-roll.md)
