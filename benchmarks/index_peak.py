@@ -16,7 +16,6 @@ import argparse
 import gc
 import time
 from collections import Counter, defaultdict, deque
-from types import SimpleNamespace
 
 from benchmarks.cpu_meter import CpuMeter
 from experiments.listing.compare import DETAILED
@@ -30,9 +29,10 @@ from skerry.lab.bench.driver import LARGE_PAGE_SHARE, POLL_SHARE
 from skerry.lab.bench.workload import LIFE_SIGMA, MEAN_LIFE_S
 from skerry.lab.geography import round_trip_ms
 from skerry.listing import ListQuery, RegionListing, SiteListing
+from skerry.listing.polling.voters import Voter
 from skerry.mapper import Homes, replace
 from skerry.net.mesh import Mesh
-from skerry.net.rpc import Method, Rpc, any_node
+from skerry.net.rpc import Rpc
 from skerry.net.topology import INDEX_PARTS, Identity, Topology
 from skerry.operator.install.index_places import MOST_SITES_UNSPLIT
 from skerry.runtime.charges import Ticket, stop_sampling, ticket
@@ -40,7 +40,6 @@ from skerry.runtime.errors import SkerryError
 
 CALLS_PER_S, NODES_OF_A_PART = 2000, 30
 PERIOD_S = 10
-WRITE = Method("stand_in.write", tuple[str, bytes], bytes)
 
 
 class SlowMeter(CpuMeter):
@@ -83,19 +82,13 @@ class Peak:
 
     async def _main(self, process):
         rpc = Rpc(process.runtime, process.network, self.topology)
-        group = self.topology.group(rpc.group)
+        group, voter = self.topology.group(rpc.group), Voter(rpc, lambda: True)
         if group.kind == "site":
             listing = SiteListing(Homes(rpc, store := self.stores[group.number]), TOKENS)
-            rpc.serve(WRITE, lambda _, call: store.write("", *call, None), any_node)
             for duty in store.duties if group.number in self.readers else ():
                 process.runtime.spawn(duty(), "keep rows for a cut")
         else:
-
-            def write(site, name, argument, timeout_s):
-                return rpc.call_group(site, WRITE, (name, argument), timeout_s)
-
-            homes = Homes(rpc, SimpleNamespace(write=write))
-            listing = RegionListing(homes, TOKENS, styles=INDEX_STYLES)
+            listing = RegionListing(Homes(rpc, None), TOKENS, voter, styles=INDEX_STYLES)
         await rpc.listen(self.topology.member(rpc.name).lan)
         return listing
 

@@ -17,6 +17,7 @@ from skerry.api.compute.server_rows import INDEX_STYLES, STYLES, style_name
 from skerry.lab.geography import round_trip_ms
 from skerry.listing import ListQuery, RegionListing, Showing, SiteListing
 from skerry.listing.indexing import collection
+from skerry.listing.polling.voters import Voter
 from skerry.listing.routes import index_line
 from skerry.mapper import Homes, replace
 from skerry.net.mesh import Mesh
@@ -76,7 +77,7 @@ class Trial:
 
     async def _main(self, process):
         rpc = Rpc(process.runtime, process.network, self.topology)
-        group = self.topology.group(rpc.group)
+        group, voter = self.topology.group(rpc.group), Voter(rpc, lambda: True)
         if group.kind == "site":
             listing = SiteListing(Homes(rpc, store := self.stores[group.number]), TOKENS)
             duties, store.duties = store.duties, []
@@ -84,7 +85,7 @@ class Trial:
                 process.runtime.spawn(duty(), "keep rows for a cut")
         else:
             kind = DemandListing if self.design == "on-demand" else RegionListing
-            listing = kind(Homes(rpc, None), TOKENS, styles=INDEX_STYLES)
+            listing = kind(Homes(rpc, None), TOKENS, voter, styles=INDEX_STYLES)
         await rpc.listen(self.topology.member(rpc.name).lan)
         return SimpleNamespace(rpc=rpc, listing=listing)
 

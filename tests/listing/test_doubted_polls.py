@@ -7,8 +7,10 @@ import pytest
 from skerry.listing import deletions
 from skerry.listing.copies import index
 from skerry.listing.indexing.region import RegionListing
+from skerry.listing.polling.voters import Electorate
 from skerry.listing.protocol import NO_AGES, Answer
 from skerry.mapper import replace
+from skerry.net.topology import Topology
 from skerry.runtime.errors import Unavailable
 from tests.listing.test_changes import Poller, come_and_go, restart
 from tests.listing.test_faults import index_nodes, reboot_every_index_node
@@ -39,16 +41,8 @@ def poller_that_is_owed_a_deletion(fleet, lose=delete_more_than_is_kept):
     return poller, gone
 
 
-@pytest.mark.parametrize(
-    "is_split",
-    [
-        False,
-        pytest.param(
-            True, marks=pytest.mark.xfail(strict=True, reason="Only index nodes keep them.")
-        ),
-    ],
-)
-def test_a_large_fleets_notices_outlast_a_restart_of_every_index_node(make_fleet, is_split):
+@pytest.mark.parametrize("is_split", [False, True])
+def test_a_large_fleets_votes_outlast_a_restart_of_every_index_node(make_fleet, is_split):
     fleet = make_fleet(sites=12, regions=4, replicas=1, splits_index=is_split)
     poller, gone = poller_that_is_owed_a_deletion(fleet)
     reboot_every_index_node(fleet)
@@ -56,20 +50,28 @@ def test_a_large_fleets_notices_outlast_a_restart_of_every_index_node(make_fleet
     assert poller.seen[gone] == "DELETED"
 
 
-def test_a_split_index_that_has_lost_its_notices_hides_no_deletion(make_fleet):
+def test_an_index_whose_voters_have_all_restarted_hides_no_deletion(make_fleet):
     fleet = make_fleet(sites=12, regions=4, replicas=1, splits_index=True)
     poller, gone = poller_that_is_owed_a_deletion(fleet)
+    for node in voters(fleet):
+        restart(node)
     reboot_every_index_node(fleet)
     assert poller.poll().expect(200, 400).status == 400 or poller.seen[gone] == "DELETED"
 
 
+def voters(fleet):
+    return [fleet[name] for name in Electorate.of(Topology(fleet.groups.values())).names]
+
+
 @pytest.mark.parametrize("fate", ["wakes", "restarts", "stays away"])
-def test_a_poll_is_put_off_while_the_only_keepers_of_its_notices_are_silent(fleet, fate):
+def test_a_poll_is_put_off_while_a_voter_that_could_save_it_is_silent(fleet, fate):
     poller, gone = poller_that_is_owed_a_deletion(fleet)
-    *restarted, keeper = fleet.nodes("region-01")
+    everyone = voters(fleet)
+    keeper, *others = (node for node in everyone if node.site != SITE and "region" not in node.name)
     keeper.pause()
-    for node in restarted:
-        restart(node)
+    for node in everyone:
+        if node is not keeper and node not in others[: len(everyone) // 2]:
+            restart(node)
     poller.poll(after_s=60).expect(503)
     if fate == "wakes":
         keeper.resume()
@@ -80,23 +82,6 @@ def test_a_poll_is_put_off_while_the_only_keepers_of_its_notices_are_silent(flee
         poller.poll(after_s=10).expect(400)
     else:
         poller.poll(after_s=DOUBT_S - 40).expect(400)
-
-
-def test_brief_cuts_of_one_index_node_do_not_leave_all_the_others_untold(make_fleet):
-    fleet = make_fleet(sites=13, regions=4, replicas=1)
-    fleet.cut("site-013")
-    fleet.world.run_for(30)
-    marks = fleet["region-03/node-1"].program.listing.collection.notices._marks
-    for turn in range(12):
-        fleet.cut("site-001")
-        fleet.world.run_for((1.5, 2.5)[turn % 2])
-        fleet.heal()
-        fleet.cut("site-013")
-        fleet.world.run_for(6)
-        now = fleet["region-03/node-1"].runtime.clock.wall()
-        nodes = [node for region in fleet.regions for node in index_nodes(fleet, region)]
-        assert sum(marks.against(node.name) < now for node in nodes) >= 2
-        fleet.world.run_for(20.17)
 
 
 @LOSSES
@@ -161,7 +146,7 @@ def test_a_busy_sites_deletions_outlast_a_restart_of_every_index_node(fleet, mon
 def test_an_old_retirement_refuses_no_poll_after_a_restart_of_every_index_node(fleet):
     before = Poller(fleet, fleet.tenant.at("site-007"))
     retired = replace(fleet.groups[SITE], retired=True)
-    for node in (*fleet.nodes("site-007"), *fleet.nodes("region-01")):
+    for node in (node for name in fleet.groups if name != SITE for node in fleet.nodes(name)):
         node.call(node.program.homes.topology.put, retired)
     fleet.groups[SITE] = retired
     fleet.world.run_for(30)

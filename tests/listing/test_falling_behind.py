@@ -1,10 +1,8 @@
 """An index node that is late makes no more work, for itself or for its peers."""
 
-from collections import Counter, defaultdict
+from collections import Counter
 from random import Random
 from types import SimpleNamespace
-
-import pytest
 
 from simulation.world.cores import Meter
 from skerry.listing import rows
@@ -12,56 +10,8 @@ from skerry.listing.copies import shelf
 from skerry.listing.copies.index import Index
 from skerry.listing.copies.site_copy import Update
 from skerry.listing.indexing.region import RegionListing
-from skerry.listing.polling import notices
 from skerry.listing.polling.polls import NOTHING_NEW, Debt, News, Poll
-from tests.listing.test_changes import Poller, restart
-
-OLD_NOTICES = 1000
-
-
-@pytest.fixture
-def recalled(monkeypatch):
-    """By node, how many marks each reply has brought it."""
-    sent, serve = defaultdict(list), notices.NoticeBoard._serve_recall
-
-    async def counted(board, peer, request):
-        reply = await serve(board, peer, request)
-        sent[peer.name].append(sum(map(len, reply.notices.values())))
-        return reply
-
-    monkeypatch.setattr(notices.NoticeBoard, "_serve_recall", counted)
-    return sent
-
-
-@pytest.mark.parametrize(("fault", "histories"), [("frozen", 0), ("restarted", 1)])
-def test_a_recall_costs_what_was_missed(make_fleet, recalled, fault, histories):
-    fleet = make_fleet(sites=6, regions=2, replicas=1)
-    index, giver = fleet["region-01/node-1"], fleet["region-02/node-1"]
-    rpc, now = giver.program.homes.rpc, int(giver.runtime.clock.wall())
-    keepers = notices.Keepers.of(rpc.topology)
-    idle = fleet.tenant.at("site-006").boot(site="site-006")
-    for name in keepers.indexes + keepers.others:
-        board = fleet[name].program.homes.rpc._calls[notices.NOTICE.name].run
-        for n in range(OLD_NOTICES):
-            notice = notices.Notice(keepers.digest, now - 60 * (OLD_NOTICES - n), {3: n})
-            fleet[name].run(board(rpc.identity, notice))
-    fleet.world.run_for(60)
-    recalled.clear()
-    poller = Poller(fleet, fleet.tenant.at("site-004"))
-    poller._since -= 60
-    index.pause()
-    fleet.cut("site-006")
-    poller.poll(after_s=15).expect(200)
-    assert poller.seen == {idle: "UNKNOWN"}
-    fleet.heal()
-    fleet.world.run_for(10)
-    index.resume() if fault == "frozen" else restart(index)
-    fleet.world.run_for(60)
-    sizes = sorted(recalled[index.name], reverse=True)
-    assert 0 < sizes[0] <= 130 and sum(sizes[histories:]) <= 10
-    board, clock = index.program.listing.collection.notices, index.runtime.clock
-    assert 6 in index.run(board.left_out(poller._since, clock.monotonic()))
-    assert index.run(board.left_out(now + 30, clock.monotonic())) is not None
+from tests.listing.test_changes import Poller
 
 
 def test_a_flood_of_pages_ages_no_site_and_is_served_as_far_as_there_is_room(

@@ -5,11 +5,11 @@ from collections import Counter
 from types import SimpleNamespace
 
 import pytest
+from skerry.listing.polling.untold import Marks
 
 from skerry.listing import rows
 from skerry.listing.copies.index import Index
 from skerry.listing.copies.site_copy import SiteCopy
-from skerry.listing.polling.untold import Marks
 from skerry.listing.protocol import SUBSCRIBE, Codec, Push, Subscribed
 from skerry.listing.streams.transfers import Transfers
 from skerry.listing.streams.upstream import MAX_PULLS_PER_PUBLISHER, PARTS_A_LINK, Intake, Upstream

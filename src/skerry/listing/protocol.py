@@ -42,16 +42,15 @@ class Subscribe(msgspec.Struct, array_like=True):
     lacking: list[int]
     # To a site: how long after this arrives it should push, to be in step with its collector.
     push_in_s: float | None = None
-    # Nothing reads these, but they hold their places for 0.8.0.
+    # Nothing reads these four, but they hold their places for 0.8.0.
     told: tuple[int, float] | None = None
     is_current: bool = True
     has_witnesses: bool = True
-    # The publisher's run, if the subscriber has followed that with no gap in its lease.
     follows: int = 0
     part: IndexPart = None
 
 
-class Omissions(msgspec.Struct, array_like=True, kw_only=True):
+class Retirements(msgspec.Struct, array_like=True, kw_only=True):
     """How many seconds ago an index node learned of each site's retirement.
 
     Nothing reads the other two fields, but they hold their places for 0.8.0.
@@ -68,10 +67,10 @@ class Subscribed(msgspec.Struct, array_like=True):
     clock: float
     # A watermark for each lacking site that the publisher holds.
     offers: list[Update]
-    omissions: Omissions | None = None
+    retirements: Retirements | None = None
     # From a site's busy leader: another replica should push instead.
     is_busy: bool = False
-    # Until when nodes are marked as untold: see `polling/untold.py`.
+    # Nothing reads it, but it holds its place for 0.8.0.
     marks: dict[str, int] | None = None
     # The wall clock of each site that the publisher is, or collects.
     walls: dict[int, Span] = {}
@@ -82,9 +81,6 @@ class Subscribed(msgspec.Struct, array_like=True):
 class Push(msgspec.Struct, array_like=True):
     run: int
     updates: bytes
-    # The marks that have lately risen. They are as new as each site's watermark, or as given here.
-    marks: dict[str, int] | None = None
-    marks_as_of: dict[int, float | None] = {}
 
 
 class Pull(msgspec.Struct, array_like=True):

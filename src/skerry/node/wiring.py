@@ -41,8 +41,9 @@ from skerry.images.shelf import Shelf
 from skerry.images.stock import serve_catalog
 from skerry.listing import RegionListing, SiteListing, TenantFile
 from skerry.listing.indexing.second_opinions import serve_second_opinions
-from skerry.listing.polling.notices import NoticeBoard
+from skerry.listing.polling.voters import Voter
 from skerry.mapper import Homes, Transaction
+from skerry.models.formats import V0_9, fleet_uses
 from skerry.monitoring.service import Monitoring
 from skerry.net.link import Network
 from skerry.net.rpc import Rpc
@@ -130,11 +131,13 @@ async def start_node(
     monitoring = Monitoring(homes, tokens, audit_directory)
     shared = (store, homes, tokens, directory, identity, monitoring)
     node: SiteNode | RegionNode
+    voter = Voter(rpc, lambda: fleet_uses(homes.local, V0_9))
     if network.identity.role == "region":
-        index = RegionListing(homes, tokens, disk, INDEX_STYLES) if member.keeps_index else None
-        if index is None:
+        index = None
+        if member.keeps_index:
+            index = RegionListing(homes, tokens, voter, disk, INDEX_STYLES)
+        else:
             TenantFile(rpc, disk)
-            NoticeBoard(rpc)
         serve_second_opinions(rpc)
         deposits = Deposits(homes, is_fleet_upgraded=ticks.has_begun)
         serve_moves(homes, tokens.copy, deposits)

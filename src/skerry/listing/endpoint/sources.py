@@ -143,7 +143,7 @@ class Sources:
         page = merge(wanted.sought, wanted.sites, copies, notes, topology, self._now())
         for name in page.freshness.unavailable_sites if wanted.since is not None else ():
             if not any(copy.left_out >> topology.group(name).number & 1 for copy in copies):
-                # No notice says that it would be named, so no later poll would make up for it.
+                # No votes say that it would be named, so no later poll would make up for it.
                 raise FellSilent(f"{name} fell silent just now. Ask again with the same times.")
         return structs.replace(page, wall=self._date(wanted, copies))
 

@@ -20,14 +20,15 @@ from skerry.listing.indexing.second_opinions import SecondOpinions
 from skerry.listing.indexing.tenancies import Tenancies
 from skerry.listing.polling import retirements
 from skerry.listing.polling.arrivals import Revisions
-from skerry.listing.polling.notices import Notices, Notifier
+from skerry.listing.polling.omissions import Omissions
+from skerry.listing.polling.voters import Voter
 from skerry.listing.protocol import (
     CONFIRM,
     PUSH,
     SUBSCRIBE,
     Codec,
-    Omissions,
     Push,
+    Retirements,
     Subscribe,
     Subscribed,
 )
@@ -43,8 +44,7 @@ from skerry.listing.routes import NEAR_REGIONS, index_line, index_members, index
 from skerry.listing.streams.followed_site import FollowedSite
 from skerry.listing.streams.publisher import Publisher
 from skerry.listing.streams.upstream import Intake, Upstream
-from skerry.mapper import Homes
-from skerry.net.rpc import any_node
+from skerry.net.rpc import Rpc, any_node
 from skerry.net.topology import Group, Identity
 from skerry.runtime.budget import Budget
 from skerry.runtime.disk import Disk
@@ -54,7 +54,7 @@ HEDGES_PER_S = 0.1
 MAX_HEDGES_AT_ONCE = 2
 # A node that runs late sees everything late, by several times its own lateness.
 SLACK_TIMES = 4
-# Every poll lists a site whole after a notice of it, so a change of its collector must end sooner.
+# Every poll lists a site whole after a vote for it, so a change of its collector must end sooner.
 NOTICED_S = LAGGING_S + 2 * ROUND_S
 
 
@@ -64,15 +64,15 @@ class _Place(NamedTuple):
 
 
 class Collection:
-    def __init__(self, homes: Homes, index: Index, codec: Codec, disk: Disk | None = None) -> None:
-        rpc = homes.rpc
+    def __init__(
+        self, rpc: Rpc, index: Index, codec: Codec, voter: Voter, disk: Disk | None = None
+    ) -> None:
         self._rpc, self._clock, self._index = rpc, rpc.runtime.clock, index
         self._publisher = Publisher(rpc, index, codec)
         self._intake = Intake(rpc, index, codec, self._publisher)
         self.lateness, self.polls = self._intake.lateness, self._intake.polls
-        self.time, marks = self._intake.time, self._intake.marks
-        self.notices = Notices(homes, marks, self.time)
-        self.notifier = Notifier(rpc, marks, self.notices.electorate, self.time)
+        self.time, self.omissions = self._intake.time, Omissions(rpc, voter)
+        voter.denies = self._knows_better
         self.tenancies = Tenancies(self._intake, disk)
         self._second_opinions = SecondOpinions(self._intake)
         self.is_ready = False
@@ -166,7 +166,7 @@ class Collection:
         lacks_it = own_site is not None and own_site.number in request.lacking
         self.lateness.note_subscriber(peer.name, lacks_it)
         reply = self._publisher.subscribe(peer, request)
-        reply.omissions = Omissions(retired_s=self.polls.retired_s())
+        reply.retirements = Retirements(retired_s=self.polls.retired_s())
         reply.walls = self.time.own_walls()
         reply.sure_of = self.lateness.sure_of(request.lacking) if self.is_ready else None
         return reply
@@ -263,37 +263,34 @@ class Collection:
                 upstream.tend(now)
 
     def _tend_polls(self, now: float) -> None:
-        lateness, electorate = self.lateness, self.notices.electorate
-        electorate.follow(lateness.served_sites)
-        hears_most = electorate.is_in_touch(now)
+        lateness = self.lateness
+        hears_most = not lateness.is_in_minority(LAGGING_S)
         if self.time.is_due and (
             hears_most or min(lateness.compared_at.values(), default=-math.inf) > now - BOUND_S
         ):
             self.time.agree(len(lateness.served_sites) - len(lateness.lacking()))
-        self.notices.tend()
-        lagging, noticed = Revisions(), Revisions()
+        lacking = Revisions()
         if self.is_ready:
             lateness.settle_doubts(hears_most)
-        # Every poll in the fleet makes up for a notice, so none is given for this node's own fault.
+        # Every poll in the fleet makes up for a vote, so none is asked for this node's own fault.
         if (
             self.is_ready
             and now - self._awake_since > ROUND_S
             and not (lateness.is_cut_off(LAGGING_S) or lateness.is_just_back())
         ):
-            slack_s, older_than = self._slack_s, self.polls.older_than
-            lagging = older_than(LAGGING_S + slack_s, lateness.live_sites, EVERY_PROJECT)
+            age_s = NOTICED_S + min(self._slack_s, SILENT_S)
+            lacking = self.polls.older_than(age_s, lateness.live_sites, EVERY_PROJECT)
             for site, _ in lateness.owed(EVERY_PROJECT):
-                lagging.pop(site, None)
+                lacking.pop(site, None)
             for site in lateness.awaited_from_peers():
-                lagging.pop(site, None)
-            noticed = older_than(NOTICED_S + slack_s, lagging, EVERY_PROJECT)
-        silent = {lateness.live_sites[n] for n in lateness.lacking(LAGGING_S)} - {self._rpc.site}
-        self.notifier.tend(
-            noticed,
-            bool(lagging),
-            lambda name: hears_most and lateness.site_of(name) in silent,
-            lateness.cut_off_at(SILENT_S),
-        )
+                lacking.pop(site, None)
+        self.omissions.tend(lacking)
+
+    def _knows_better(self, lacking: Revisions) -> list[int]:
+        """The sites that another node lacks, and should get from here."""
+        held, lags_at = self._index.watermarks, self._clock.monotonic() - LAGGING_S
+        fresh = (site for site in lacking if held.get(site, lags_at) > lags_at)
+        return [site for site in fresh if site not in self._index.partial]
 
     @property
     def _slack_s(self) -> float:
@@ -318,7 +315,6 @@ class Collection:
                 continue
             if followed.earlier and not self._must_stand_in(followed, now, slack_s):
                 followed.give_up()
-                self._intake.marks.stored.pop(followed.site.number, None)
                 continue
             if followed.earlier and not followed.upstreams:
                 runtime.counts[

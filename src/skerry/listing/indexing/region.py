@@ -25,8 +25,9 @@ from skerry.listing.polling.arrivals import Revisions
 from skerry.listing.polling.consensus import MAX_AHEAD_S, Span
 from skerry.listing.polling.doubts import Doubts
 from skerry.listing.polling.fleet_time import FLEET_TIME
-from skerry.listing.polling.notices import WAKE_S
+from skerry.listing.polling.omissions import WAKE_S
 from skerry.listing.polling.polls import Debt, News, Poll
+from skerry.listing.polling.voters import Voter
 from skerry.listing.protocol import (
     ADD_UP,
     LOOK_UP,
@@ -65,8 +66,8 @@ MAX_BYTES_TO_RENDER = 768 << 10
 # more cores between them. So a node renders only these, and a share of the kept rows that it sends.
 RENDERED_PER_S, RENDERED_AT_ONCE = 200, 5000
 RENDERED_PER_KEPT = 1 / 8
-# As long as an endpoint waits. A node that falls silent during a notice delays it by about 5 s.
-AWAIT_NOTICE_S = 6.0
+# For the votes that let a poll leave a site out. Another node may have them, or have the site.
+AWAIT_VOTES_S = 4.0
 
 
 class _Standing(NamedTuple):
@@ -86,16 +87,21 @@ class _Standing(NamedTuple):
 
 class RegionListing:
     def __init__(
-        self, homes: Homes, tokens: Tokens, disk: Disk | None = None, styles: Styles | None = None
+        self,
+        homes: Homes,
+        tokens: Tokens,
+        voter: Voter,
+        disk: Disk | None = None,
+        styles: Styles | None = None,
     ) -> None:
         self._rpc, self._runtime, self._tokens = homes.rpc, homes.runtime, tokens
         self._clock = homes.runtime.clock
         self._codec = Codec()
         self.index = Index(self._clock)
-        self.collection = Collection(homes, self.index, self._codec, disk)
+        self.collection = Collection(homes.rpc, self.index, self._codec, voter, disk)
         self._lateness, self._polls = self.collection.lateness, self.collection.polls
         self._tenancies = self.collection.tenancies
-        self._notices, self._time = self.collection.notices, self.collection.time
+        self._omissions, self._time = self.collection.omissions, self.collection.time
         self._readers, self._searcher = Readers(homes.rpc), Searcher(homes.runtime, self.index)
         self._doubts = Doubts(homes.rpc, self.index, self._lateness)
         self._renderings = Renderings(styles or {})
@@ -132,22 +138,18 @@ class RegionListing:
             sites = {zone.number: zone.name} if zone and sites.get(zone.number) == zone.name else {}
         self._time.check(request.stamp)
         # The last poll of a client that asks for this time was stamped a bound later, or more.
-        last_stamp = time + BOUND_S
+        last_at = self._time.first_stamped(time + BOUND_S)
         since = arrived_at - request.since_s * (1 + math.copysign(MAX_DRIFT, request.since_s))
-        since = min(since, self._time.first_stamped(last_stamp) - DOUBTED_S * (1 + MAX_DRIFT))
-        debt = Debt(since, await self._notices.left_out(last_stamp, arrived_at))
-        if debt.left_out is None and self._why_refused(
-            Poll(self.index, arrived_at, debt, ()), query, sites
-        ):
-            debt = Debt(since, await self._notices.insist(last_stamp, arrived_at))
-        left_out = await self._left_out(sites, query, request.stamp, arrived_at)
+        since = min(since, last_at - DOUBTED_S * (1 + MAX_DRIFT))
+        debt = Debt(since, await self._omissions.since(last_at, arrived_at))
+        left_out = await self._left_out(sites, query, arrived_at)
         answer, poll = await self._page_of_changes(peer, request, arrived_at, debt, left_out)
         # After the search, as graves may have been dropped during it.
         if query.with_deleted and debt.left_out is not None:
             await self._doubts.settle(poll, query.project, sites, time)
         if why := self._why_refused(poll, query, sites):
             if debt.left_out is None:
-                self._notices.require_lost(last_stamp)
+                self._omissions.require_lost(arrived_at)
             return Answer(self._rpc.name, True, NO_AGES, b"", True, refusal=why)
         answer.floors, answer.left_out = poll.floors(request.without_site), tuple(left_out)
         answer.retired_sites = tuple(self._polls.retired_s())
@@ -155,15 +157,16 @@ class RegionListing:
         return answer
 
     async def _left_out(
-        self, sites: dict[int, str], query: ListQuery, stamp: float, arrived_at: float
+        self, sites: dict[int, str], query: ListQuery, arrived_at: float
     ) -> Revisions:
-        """The sites that the poll may name. It waits if notice of one has yet to be given."""
+        """The sites that the poll may name. It waits for the votes, if one is past the bound."""
         while True:
-            left_out = self._polls.older_than(DOUBTED_S, sites, query.project)
-            if self.collection.notifier.permits(left_out, stamp):
+            lagging = self._polls.older_than(DOUBTED_S, sites, query.project)
+            left_out = self._omissions.permitted(lagging)
+            if not self._polls.older_than(BOUND_S, lagging.keys() - left_out, query.project):
                 return left_out
-            if self._clock.monotonic() > arrived_at + AWAIT_NOTICE_S:
-                raise Unavailable(f"{self._rpc.name} cannot say what its polls would leave out.")
+            if self._clock.monotonic() > arrived_at + AWAIT_VOTES_S:
+                raise Unavailable(f"{self._rpc.name} lacks the votes to leave a site out.")
             await asyncio.sleep(WAKE_S)
 
     def _why_refused(self, poll: Poll, query: ListQuery, sites: dict[int, str]) -> str | None:

@@ -4,8 +4,8 @@ A poll asks for the time at which the last one was sent, less the bound. If that
 site, it had all that the site had committed by that time, so whatever it lacked reached every index
 later. A row is therefore listed if it *arrived* since then, as well as if it was stamped since.
 
-If that one named the site, other nodes may have had the missing changes for long. Notices say
-which sites any poll may have left out since then, and from which revision (see `notices.py`).
+If that one named the site, other nodes may have had the missing changes for long. Votes say
+which sites any poll may have left out since then, and from which revision (see `omissions.py`).
 """
 
 import math
@@ -18,7 +18,7 @@ from skerry.listing.copies.index import Index
 from skerry.listing.copies.shelf import EVERY_PROJECT, Block
 from skerry.listing.copies.site_copy import SiteCopy
 from skerry.listing.polling.arrivals import FROM_THE_START, Floors, Revisions
-from skerry.listing.protocol import Omissions
+from skerry.listing.protocol import Retirements
 from skerry.runtime import Clock
 
 # A block forgets what polls listed only now and then, as its next may be from a little earlier.
@@ -55,7 +55,7 @@ class News(dict[bytes, bytes]):
     ) -> None:
         """A poll of a higher `rank` has no lower floors, for the living and for the deleted.
 
-        That leaves out the `owed` sites, where it makes up for a notice.
+        That leaves out the `owed` sites, where it makes up for an earlier poll.
         """
         self._stamp_ms, self._floors_of, self._rank = stamp_ms, floors_of, rank
         self._owed, self._side = owed, int(is_of_deleted)
@@ -210,8 +210,8 @@ class Polls:
     def retired_s(self) -> dict[int, float]:
         return {site: self._now() - at for site, at in self._retired_at.items()}
 
-    def take_omissions(self, omissions: Omissions) -> None:
+    def take_retirements(self, told: Retirements) -> None:
         now = self._now()
-        for site, age_s in omissions.retired_s.items():
+        for site, age_s in told.retired_s.items():
             if site in self._retired_at and site not in self._seen_retiring:
                 self._retired_at[site] = min(self._retired_at[site], now - age_s)

@@ -9,7 +9,7 @@ import asyncio
 from skerry.listing import files
 from skerry.listing.polling.consensus import MAX_AHEAD_S, Consensus
 from skerry.listing.polling.polls import Polls
-from skerry.listing.protocol import Omissions
+from skerry.listing.protocol import Retirements
 from skerry.listing.rounds import BOUND_S, ROUND_S
 from skerry.runtime import Runtime
 from skerry.runtime.disk import Disk
@@ -22,7 +22,7 @@ async def keep(runtime: Runtime, disk: Disk, polls: Polls, time: Consensus) -> N
     while True:
         if span := time.now():
             ages_s = {site: span.earliest - known_by for site, known_by in saved.items()}
-            polls.take_omissions(Omissions(retired_s=ages_s))
+            polls.take_retirements(Retirements(retired_s=ages_s))
             # One that is saved stays as it is, or each reading's error could move it back.
             new = {
                 site: span.latest + MAX_AHEAD_S - age_s

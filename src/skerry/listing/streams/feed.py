@@ -12,7 +12,6 @@ from contextlib import suppress
 from skerry.listing import rounds
 from skerry.listing.endpoint.mirror import Mirror
 from skerry.listing.polling.consensus import Span
-from skerry.listing.polling.untold import SiteMarks
 from skerry.listing.protocol import SUBSCRIBE, UNSUBSCRIBE, Subscribe, Subscribed
 from skerry.listing.routes import index_nodes
 from skerry.listing.streams.publisher import Publisher
@@ -44,7 +43,6 @@ class Feed:
         # Each part of the index that is being fed has its own collector, and so its own beat.
         self._beat_at: dict[IndexPart, float] = {}
         self._hosts_read_at, self._hosts_revision = -math.inf, -1
-        self._marks = SiteMarks(homes, publisher.marks)
         rpc.serve(SUBSCRIBE, self._serve_subscribe, index_nodes(rpc.topology))
         rpc.receive(UNSUBSCRIBE, publisher.unsubscribe, index_nodes(rpc.topology))
 
@@ -75,7 +73,6 @@ class Feed:
                 if self._unheard_host():
                     copy.hosts[UNHEARD_HOST] = "UNKNOWN"
                 self._hosts_read_at, self._hosts_revision = now, copy.revision
-            self._marks.read(copy)
             self._publisher.publish([copy] if is_fresh and not self._lacks_servers() else [], part)
             await self._keep_up(rounds.until_next(self._beat_at[part], self._clock.monotonic()))
         del self._beat_at[part]

@@ -16,7 +16,6 @@ from dataclasses import dataclass, field
 
 from skerry.listing.copies.index import Index
 from skerry.listing.copies.site_copy import SiteCopy, Update
-from skerry.listing.polling.untold import Marks
 from skerry.listing.protocol import (
     CONFIRM,
     PULL,
@@ -69,7 +68,6 @@ class Publisher:
         self._rpc, self._clock, self._index, self._codec = rpc, rpc.runtime.clock, index, codec
         self._counts = rpc.runtime.counts
         self.run = int.from_bytes(rpc.runtime.secret_bytes(6))
-        self.marks = Marks(self._clock)
         self._leases: dict[str, _Lease] = {}
         self._published: defaultdict[IndexPart, dict[int, int]] = defaultdict(dict)
         self._transfers = Transfers(rpc, index, codec, self.run)
@@ -84,16 +82,15 @@ class Publisher:
         return await self._transfers.serve(peer, pull)
 
     def subscribe(self, peer: Identity, request: Subscribe) -> Subscribed:
-        """A node that has missed the split hears no site, as it is no longer given all notices."""
+        """A node that has missed the split hears no site."""
         if {self._index.part, self._rpc.topology.index_part_at(peer.name)} - {None, request.part}:
             raise Unavailable(f"{peer.name} has another version of the fleet map.")
         now = self._clock.monotonic()
         lease = self._leases.setdefault(peer.name, _Lease(request.part))
         lease.part, lease.ends_at = request.part, now + LEASE_S
         copies = (self._index.copies.get(site) for site in request.lacking)
-        marks = self.marks.recent() if request.follows == self.run else dict(self.marks.until)
         offers = [copy.narrowed(copy.watermark(), request.part) for copy in copies if copy]
-        return Subscribed(self.run, now, offers, marks=marks)
+        return Subscribed(self.run, now, offers)
 
     def has_subscribers(self, part: IndexPart) -> bool:
         return any(lease.part == part for lease in self._leases.values())
@@ -138,7 +135,7 @@ class Publisher:
             while not (packed := self._pack_within(updates, MAX_PUSH_BYTES if kept else math.inf)):
                 kept //= 2
                 updates[kept:] = map(Update.as_watermark, updates[kept:])
-        return Push(self.run, packed, self.marks.recent(), self.marks.heard_earlier(revisions))
+        return Push(self.run, packed)
 
     def _pack_within(self, updates: list[Update], most_bytes: float) -> bytes | None:
         if sum(map(Update.size_bytes, updates)) > MAX_PLAIN_BYTES:

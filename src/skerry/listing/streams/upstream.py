@@ -22,7 +22,6 @@ from skerry.listing.indexing.lateness import LAGGING_S, Lateness, Reached
 from skerry.listing.parts import part_of_row
 from skerry.listing.polling.consensus import Consensus
 from skerry.listing.polling.polls import Polls
-from skerry.listing.polling.untold import EVERYBODY, Until
 from skerry.listing.protocol import PULL, SUBSCRIBE, Codec, Part, Pull, Push, Subscribe, Subscribed
 from skerry.listing.rounds import BOUND_S, LEASE_S, MARGIN_S, ROUND_S, SILENT_S
 from skerry.listing.streams.publisher import Publisher
@@ -50,7 +49,7 @@ class Intake:
 
     def __init__(self, rpc: Rpc, index: Index, codec: Codec, publisher: Publisher) -> None:
         self.rpc, self.index, self.codec, self.run = rpc, index, codec, publisher.run
-        self.marks, self.time = publisher.marks, Consensus(rpc.runtime.clock)
+        self.time = Consensus(rpc.runtime.clock)
         # This node publishes a whole number of rounds from this time.
         self.beat_at = rpc.runtime.clock.monotonic()
         self.lateness = Lateness(index, rpc.runtime.clock, rpc.topology)
@@ -127,33 +126,6 @@ class Upstream:
         self.pushed_at |= {update.site: now for update in updates if now - update.as_of < BOUND_S}
         for update in self._intake.index.date(updates) if self._only_site is None else updates:
             self._take(update)
-        if push.marks is not None and self._follows:
-            self._take_marks(push, updates)
-
-    @property
-    def _follows(self) -> int:
-        return self._clock.run if self._clock and self._now() < self.answered_at + LEASE_S else 0
-
-    def _take_marks(self, push: Push, updates: list[Update]) -> None:
-        assert self._clock is not None
-        marks, heard = self._intake.marks, self._intake.marks.heard_at
-        self._add_marks(push.marks or {})
-        times = dict(map(attrgetter("site", "as_of"), updates))
-        for site in push.marks_as_of.keys() & times.keys():
-            earlier = push.marks_as_of[site]
-            if earlier is None and site == self._only_site:
-                marks.stored[site] = None
-            as_of = -math.inf if earlier is None else self._clock.no_later_than(earlier)
-            times[site] = min(times[site], as_of)
-        heard |= {site: at for site, at in times.items() if at > heard.get(site, -math.inf)}
-
-    def _add_marks(self, until: Until) -> None:
-        marks = self._intake.marks
-        if (site := self._only_site) is not None:
-            member = self._intake.rpc.topology.member
-            until = {name: at for name, at in until.items() if name == EVERYBODY or member(name)}
-            marks.stored[site] = (marks.stored.get(site) or {}) | until
-        marks.add(until)
 
     async def _subscribe(self) -> None:
         intake, asked_at = self._intake, self._now()
@@ -163,7 +135,7 @@ class Upstream:
         else:
             due_at = intake.beat_at - MARGIN_S - min(self._shortest_trip_s, ROUND_S / 2)
             request = Subscribe(intake.run, [], (due_at - asked_at) % ROUND_S)
-        request.follows, request.part = self._follows, intake.index.part
+        request.part = intake.index.part
         try:
             reply = await intake.rpc.call(self.publisher, SUBSCRIBE, request, BOUND_S)
             self._shortest_trip_s = min(self._shortest_trip_s, self._now() - asked_at)
@@ -192,13 +164,10 @@ class Upstream:
 
     def _take_reply(self, request: Subscribe, reply: Subscribed, asked_at: float) -> None:
         intake, site = self._intake, self._only_site
-        if site is not None and request.follows != reply.run:
-            intake.marks.stored.pop(site, None)
-        self._add_marks(reply.marks or {})
         walls = {n: span for n, span in reply.walls.items() if site in (None, n)}
         intake.time.take(walls, asked_at, is_own=site is not None)
-        if site is None and reply.omissions:
-            intake.polls.take_omissions(reply.omissions)
+        if site is None and reply.retirements:
+            intake.polls.take_retirements(reply.retirements)
         if site is None and reply.sure_of is not None:
             reached = dict.fromkeys(request.lacking, 0) | {o.site: o.revision for o in reply.offers}
             intake.lateness.reached[self.publisher] = Reached(asked_at, reached, set(reply.sure_of))

@@ -1,10 +1,7 @@
 """No region is needed for polls, and an index that may lack a notice lists everything."""
 
-from collections import Counter
-
 import pytest
 
-from skerry.listing.polling import notices
 from tests.listing.test_changes import (
     Poller,
     at,
@@ -148,27 +145,3 @@ def test_an_index_that_was_away_makes_no_poll_list_a_sound_site_again(make_fleet
     index.resume()
     poller.poll(after_s=10).expect(200)
     assert poller.seen == {}
-
-
-@pytest.mark.parametrize(("restarted", "most_asked"), [(1, 2), (9, 8)])
-def test_an_index_asks_everybody_only_if_a_few_do_not_have_every_notice(
-    make_fleet, monkeypatch, restarted, most_asked
-):
-    asked, fetched, serve = Counter(), Counter(), notices.NoticeBoard._serve_recall
-
-    async def counted(board, peer, missed_s):
-        (fetched if missed_s else asked)[peer.name] += 1
-        return await serve(board, peer, missed_s)
-
-    monkeypatch.setattr(notices, "ASKED_AT_ONCE", 2)
-    monkeypatch.setattr(notices, "MAX_RECALLS", 1)
-    monkeypatch.setattr(notices.NoticeBoard, "_serve_recall", counted)
-    fleet = make_fleet(sites=9, regions=3, replicas=1)
-    fleet.world.run_for(40)
-    asked.clear()
-    fetched.clear()
-    nodes = [node for region in fleet.regions for node in fleet.nodes(region)]
-    for node in nodes[:restarted]:
-        restart(node)
-    fleet.world.run_for(20)
-    assert max(asked.values()) == most_asked and max(fetched.values()) < most_asked
