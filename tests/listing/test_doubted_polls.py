@@ -67,7 +67,7 @@ def voters(fleet):
 def test_a_poll_is_put_off_while_a_voter_that_could_save_it_is_silent(fleet, fate):
     poller, gone = poller_that_is_owed_a_deletion(fleet)
     everyone = voters(fleet)
-    keeper, *others = (node for node in everyone if node.site != SITE and "region" not in node.name)
+    keeper, *others = (node for node in everyone if not node.name.startswith((SITE, "region")))
     keeper.pause()
     for node in everyone:
         if node is not keeper and node not in others[: len(everyone) // 2]:

@@ -82,7 +82,7 @@ end:
     :: atomic { !asked_at && !left_out_at -> asked_at = now }
     :: atomic {
 #ifndef WITHOUT_BOTH_ELECTORATES
-        LETS_AUTHOR(votes, 0) &&
+        (LETS_AUTHOR(votes, 0) || IS_MOST(moved, 0) && now >= new_from) &&
 #endif
 #ifndef WITHOUT_NOTICE
         now >= answered_at + NOTICE &&

@@ -20,8 +20,8 @@ from skerry.listing.copies.site_copy import SiteCopy
 from skerry.listing.indexing.provisions import HOLD_S
 from skerry.listing.parts import is_in
 from skerry.listing.polling.consensus import Span
-from skerry.listing.polling.notices import NOTICE, NOTICE_S, RENEW_S, Notice
-from skerry.listing.polling.untold import Keepers
+from skerry.listing.polling.omissions import BUSY_EVERY_S
+from skerry.listing.polling.voters import VOTE, Canvass, Electorate, Voter
 from skerry.listing.protocol import (
     CONFIRM,
     NO_AGES,
@@ -35,6 +35,7 @@ from skerry.listing.protocol import (
     Subscribed,
 )
 from skerry.listing.rounds import BOUND_S, ROUND_S, until_next
+from skerry.listing.routes import index_members
 from skerry.listing.streams.publisher import Publisher
 from skerry.mapper import replace
 from skerry.models.servers import Server, ServerFlavor, new_id
@@ -56,7 +57,8 @@ class Surroundings:
         self, world: World, topology: Topology, servers: int, projects: list[str], cut: Group
     ) -> None:
         self._world, self._topology, self._projects, self._cut = world, topology, projects, cut
-        self._chance, self._keepers = random.Random(1), Keepers.of(topology)
+        self._chance, self._electorate = random.Random(1), Electorate.of(topology)
+        self._indexes = {name for r in topology.index_regions() for name in index_members(r)}
         self._servers_per_site = servers / len(topology.sites())
         self._changes_per_round = CHANGED_ROWS_PER_S * ROUND_S / len(topology.sites())
 
@@ -72,9 +74,9 @@ class Surroundings:
         rpc._relay = partial(_relay, rpc._relay)
         rpc.serve(RELAY, rpc._relay, any_node)
         rpc.serve(BEAT, partial(_quiet_beat, {}), any_node)
-        for method in (SPREAD, NOTICE):
-            rpc.serve(method, lambda *_: asyncio.sleep(0), any_node)
-        if sites or process.name in self._keepers.indexes:
+        Voter(rpc, lambda: True)
+        rpc.serve(SPREAD, lambda *_: asyncio.sleep(0), any_node)
+        if sites or process.name in self._indexes:
             process.runtime.spawn(self._publish(rpc, sites, follows), "publish generated rows")
         await rpc.listen(process.name.replace("/", ".") + ":1")
         return rpc
@@ -102,12 +104,12 @@ class Surroundings:
         rpc.serve(PROVIDE, _provide_nothing, any_node)
         rpc.receive(PUSH, lambda *_: None, any_node)
         for name in follows:
-            is_index = name in self._keepers.indexes
+            is_index = name in self._indexes
             is_peer = is_index and self._topology.index_part_at(name) == part
             if is_peer or not is_index:
                 rpc.runtime.spawn(self._follow(rpc, name, publisher.run), "follow a real node")
-            if is_index:
-                rpc.runtime.spawn(self._give_notice(rpc, name, is_peer), "name the cut site")
+            if is_index and name in self._electorate.names:
+                rpc.runtime.spawn(self._canvass(rpc, name), "name the cut site")
         for site, copy in zip(sites, copies, strict=True):
             made = [self._server(site) for _ in range(self._about(self._servers_per_site))]
             _put(index, copy, [server for server in made if is_in(part, server.project_id)])
@@ -121,7 +123,6 @@ class Surroundings:
                 if changed := self._chance.sample(list(copy.rows.values()), count):
                     _put(index, copy, list(map(rows.unpack, changed)))
                 index.hold(copy, clock.monotonic() - self._chance.uniform(0, 0.05) * bool(follows))
-                publisher.marks.heard_at[copy.number] = copy.as_of
             for each in [part] if follows else self._topology.index_parts():
                 publisher.publish(heard, each)
             await asyncio.sleep(until_next(beat_at, clock.monotonic()))
@@ -130,18 +131,15 @@ class Surroundings:
         request = Subscribe(run, [self._cut.number], part=self._topology.index_part_at(rpc.name))
         while True:
             with suppress(SkerryError):
-                request.follows = (await rpc.call(name, SUBSCRIBE, request, BOUND_S)).run
+                await rpc.call(name, SUBSCRIBE, request, BOUND_S)
             await asyncio.sleep(BOUND_S * self._chance.uniform(0.8, 1))
 
-    async def _give_notice(self, rpc: Rpc, name: str, is_peer: bool) -> None:
+    async def _canvass(self, rpc: Rpc, name: str) -> None:
+        asked = Canvass([self._electorate.digest], {self._cut.number: 1}, 2 * BOUND_S, False)
         while True:
-            await asyncio.sleep(RENEW_S * self._chance.uniform(0.9, 1.1))
-            until = int(rpc.runtime.clock.wall()) + NOTICE_S
+            await asyncio.sleep(BUSY_EVERY_S * self._chance.uniform(1, 1.1))
             with suppress(SkerryError):
-                notice = Notice(self._keepers.digest, until, {self._cut.number: 1})
-                await rpc.call(name, NOTICE, notice, BOUND_S)
-                if not is_peer:
-                    return
+                await rpc.call(name, VOTE, asked, BOUND_S)
 
     def _about(self, mean: float) -> int:
         return int(mean + self._chance.random())

@@ -103,8 +103,9 @@ class Dates:
         names = [member.name for member in members if member.token_keys]
         replies = await asyncio.gather(*(self._ask(name, time, since, lag_s) for name in names))
         heard = {name: reply for name, reply in zip(names, replies, strict=True) if reply}
-        # A node that was added has no say until it votes.
+        # A node that was added has no say until it votes, and a hub's far voter answers no call.
         voters = next(filter(None, (each.voters for each in heard.values())), names)
+        voters = [name for name in voters if name in names]
         dated = [heard[name] for name in voters if name in heard]
         if 2 * len(dated) <= len(voters):
             raise Unavailable(
