@@ -1,4 +1,4 @@
-"""What earlier releases left of idempotency keys, and other rows that nothing reads."""
+"""What releases up to 0.6.0 left of idempotency keys."""
 
 import asyncio
 
@@ -6,13 +6,12 @@ from skerry.compute.idempotency.claim_recovery import claim_of
 from skerry.compute.idempotency.key_claims import KeyClaims
 from skerry.mapper import Homes, Transaction
 from skerry.models.servers import KeyNote, KeyReminder, LaunchKey, UntoldKey
-from skerry.models.untold import Untold
 
 TOLD_AT_ONCE, RETRY_S, ROWS_A_STEP = 32, 0.5, 200
 
 
 def drop_unread(tx: Transaction, is_region: bool) -> None:
-    for kind in (LaunchKey,) if is_region else (KeyReminder, KeyNote, Untold):
+    for kind in (LaunchKey,) if is_region else (KeyReminder, KeyNote):
         for row in tx.query(kind).limit(ROWS_A_STEP).all():
             tx.delete(row)
 

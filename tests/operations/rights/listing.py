@@ -23,6 +23,7 @@ RIGHTS = {
     "listing.outdate": PEER,
     "listing.fleet_time": NODES,
     "listing.notice": REGIONS,
+    "listing.mark": REGIONS,
     "listing.vote": REGIONS,
     "listing.recall_omissions": REGIONS,
     "listing.reached_by": REGIONS,

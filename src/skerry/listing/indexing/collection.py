@@ -20,6 +20,7 @@ from skerry.listing.indexing.second_opinions import SecondOpinions
 from skerry.listing.indexing.tenancies import Tenancies
 from skerry.listing.polling import retirements
 from skerry.listing.polling.arrivals import Revisions
+from skerry.listing.polling.last_release import Marks
 from skerry.listing.polling.omissions import Omissions
 from skerry.listing.polling.voters import Voter
 from skerry.listing.protocol import (
@@ -44,7 +45,8 @@ from skerry.listing.routes import NEAR_REGIONS, index_line, index_members, index
 from skerry.listing.streams.followed_site import FollowedSite
 from skerry.listing.streams.publisher import Publisher
 from skerry.listing.streams.upstream import Intake, Upstream
-from skerry.net.rpc import Rpc, any_node
+from skerry.mapper import Homes
+from skerry.net.rpc import any_node
 from skerry.net.topology import Group, Identity
 from skerry.runtime.budget import Budget
 from skerry.runtime.disk import Disk
@@ -65,14 +67,15 @@ class _Place(NamedTuple):
 
 class Collection:
     def __init__(
-        self, rpc: Rpc, index: Index, codec: Codec, voter: Voter, disk: Disk | None = None
+        self, homes: Homes, index: Index, codec: Codec, voter: Voter, disk: Disk | None = None
     ) -> None:
+        rpc = homes.rpc
         self._rpc, self._clock, self._index = rpc, rpc.runtime.clock, index
         self._publisher = Publisher(rpc, index, codec)
         self._intake = Intake(rpc, index, codec, self._publisher)
         self.lateness, self.polls = self._intake.lateness, self._intake.polls
         self.time, self.omissions = self._intake.time, Omissions(rpc, voter)
-        voter.denies = self._knows_better
+        voter.denies, self.marks = self._knows_better, Marks(homes)
         self.tenancies = Tenancies(self._intake, disk)
         self._second_opinions = SecondOpinions(self._intake)
         self.is_ready = False
@@ -285,6 +288,8 @@ class Collection:
             for site in lateness.awaited_from_peers():
                 lacking.pop(site, None)
         self.omissions.tend(lacking)
+        if lacking and self.omissions.is_mixed() and (span := self.time.now()):
+            self.marks.tend(span.latest)
 
     def _knows_better(self, lacking: Revisions) -> list[int]:
         """The sites that another node lacks, and should get from here."""

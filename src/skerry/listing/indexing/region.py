@@ -98,7 +98,7 @@ class RegionListing:
         self._clock = homes.runtime.clock
         self._codec = Codec()
         self.index = Index(self._clock)
-        self.collection = Collection(homes.rpc, self.index, self._codec, voter, disk)
+        self.collection = Collection(homes, self.index, self._codec, voter, disk)
         self._lateness, self._polls = self.collection.lateness, self.collection.polls
         self._tenancies = self.collection.tenancies
         self._omissions, self._time = self.collection.omissions, self.collection.time
@@ -142,7 +142,7 @@ class RegionListing:
         since = arrived_at - request.since_s * (1 + math.copysign(MAX_DRIFT, request.since_s))
         since = min(since, last_at - DOUBTED_S * (1 + MAX_DRIFT))
         debt = Debt(since, await self._omissions.since(last_at, arrived_at))
-        left_out = await self._left_out(sites, query, arrived_at)
+        left_out = await self._left_out(sites, query, request.stamp, arrived_at)
         answer, poll = await self._page_of_changes(peer, request, arrived_at, debt, left_out)
         # After the search, as graves may have been dropped during it.
         if query.with_deleted and debt.left_out is not None:
@@ -157,12 +157,14 @@ class RegionListing:
         return answer
 
     async def _left_out(
-        self, sites: dict[int, str], query: ListQuery, arrived_at: float
+        self, sites: dict[int, str], query: ListQuery, stamp: float, arrived_at: float
     ) -> Revisions:
         """The sites that the poll may name. It waits for the votes, if one is past the bound."""
         while True:
             lagging = self._polls.older_than(DOUBTED_S, sites, query.project)
             left_out = self._omissions.permitted(lagging)
+            if left_out and self._omissions.is_mixed() and not self.collection.marks.cover(stamp):
+                left_out = {}
             if not self._polls.older_than(BOUND_S, lagging.keys() - left_out, query.project):
                 return left_out
             if self._clock.monotonic() > arrived_at + AWAIT_VOTES_S:

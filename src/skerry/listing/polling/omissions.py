@@ -30,7 +30,7 @@ from skerry.listing.routes import index_members, index_nodes
 from skerry.mapper.ages import MAX_DRIFT
 from skerry.net.rpc import Method, Rpc
 from skerry.net.topology import Identity
-from skerry.runtime.errors import SkerryError, Unavailable
+from skerry.runtime.errors import OTHER_VERSION, SkerryError, Unavailable
 
 # A vote counts from when it is the first of these old, until it is the second.
 NOTICE_S, LAPSE_S = 1.6, 4.6
@@ -50,10 +50,6 @@ class Recalled(NamedTuple):
 
 # From an index node whose knowledge begins later than this one's.
 RECALL = Method[None, Recalled]("listing.recall_omissions", None, Recalled)
-# An index node of 0.8.0 names no site until this is answered. While one runs, polls here list all.
-OLD_NOTICE = Method[tuple[int, int, Revisions], None](
-    "listing.notice", tuple[int, int, Revisions], None
-)
 
 
 class _Report(NamedTuple):
@@ -102,7 +98,6 @@ class Omissions:
         self._moved_at: dict[int, float] = {}
         voter.known_s = self._known_s
         rpc.serve(RECALL, self._serve_recall, index_nodes(rpc.topology))
-        rpc.serve(OLD_NOTICE, self._serve_old_notice, index_nodes(rpc.topology))
 
     def tend(self, lacking: Revisions) -> None:
         """Once a round, with the sites that a poll may soon have to leave out."""
@@ -129,7 +124,7 @@ class Omissions:
             self._learn()
             if self._since <= time and arrived_at <= self._until:
                 break
-            if self._is_mixed() or self._now() > arrived_at + 2 * SILENT_S:
+            if self.is_mixed() or self._now() > arrived_at + 2 * SILENT_S:
                 return None
             # Polls that come together share their calls.
             if self._now() > self._asked_at + ROUND_S:
@@ -157,7 +152,8 @@ class Omissions:
         regions = self._rpc.topology.index_regions()
         return [name for r in regions if r.has_started for name in index_members(r)]
 
-    def _is_mixed(self) -> bool:
+    def is_mixed(self) -> bool:
+        """Whether some index node may run 0.8.0."""
         lately = self._now() - DOUBTED_S
         return not self._voter.is_upgraded() and any(
             self._answered_at.get(name, lately) <= lately for name in self._index_nodes()
@@ -178,7 +174,7 @@ class Omissions:
                 self._reports, self._histories, self._asked_at = {}, {}, -math.inf
 
     def _canvass(self) -> None:
-        self._asked_at, is_mixed = self._now(), self._is_mixed()
+        self._asked_at, is_mixed = self._now(), self.is_mixed()
         names = [name for electorate in self._electorates for name in electorate.names]
         names += () if self._voter.is_upgraded() else self._index_nodes()
         digests = [electorate.digest for electorate in self._electorates]
@@ -188,13 +184,16 @@ class Omissions:
             if self._awaited[name] < 2:
                 self._awaited[name] += 1
                 wanted_s = span_s if name in self._histories else math.inf
-                asked = Canvass(digests, {} if is_mixed else self._lacking, wanted_s, is_mixed)
+                asked = Canvass(digests, self._lacking, wanted_s, is_mixed)
                 self._rpc.runtime.spawn(self._ask(name, asked, self._asked_at), "ask for votes")
 
     async def _ask(self, name: str, asked: Canvass, asked_at: float) -> None:
         try:
             ballot = await self._rpc.call(name, VOTE, asked, 2 * SILENT_S)
-        except SkerryError:
+        except SkerryError as error:
+            # A node of 0.8.0 will vouch for no time before its upgrade.
+            if OTHER_VERSION in error.message:
+                self._count_on(name, asked.lacking, asked_at)
             return
         finally:
             self._awaited[name] -= 1
@@ -202,11 +201,14 @@ class Omissions:
         if asked.digests == [electorate.digest for electorate in self._electorates]:
             self._take(name, asked, ballot, asked_at)
 
+    def _count_on(self, name: str, votes: Revisions, asked_at: float) -> None:
+        if votes:
+            first = self._now() + _late(NOTICE_S)
+            self._given[name].append(_Votes(first, asked_at + LAPSE_S, votes))
+
     def _take(self, name: str, asked: Canvass, ballot: Ballot, asked_at: float) -> None:
         now, lacking = self._now(), asked.lacking
-        if lacking:
-            votes = {site: lacking[site] for site in lacking.keys() - ballot.denied}
-            self._given[name].append(_Votes(now + _late(NOTICE_S), asked_at + LAPSE_S, votes))
+        self._count_on(name, {n: lacking[n] for n in lacking.keys() - ballot.denied}, asked_at)
         report = _Report(
             now - _early(ballot.whole_s) + _late(LAPSE_S),
             asked_at + NOTICE_S,
@@ -325,9 +327,6 @@ class Omissions:
             raise Unavailable(f"{self._rpc.name} has restarted.")
         now = self._now()
         return Recalled(known_s, {site: each.to_ages(now) for site, each in self._left_out.items()})
-
-    async def _serve_old_notice(self, _peer: Identity, _notice: object) -> None:
-        pass
 
 
 def _joined(votes: Iterable[Revisions]) -> Revisions:

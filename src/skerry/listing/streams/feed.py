@@ -12,6 +12,7 @@ from contextlib import suppress
 from skerry.listing import rounds
 from skerry.listing.endpoint.mirror import Mirror
 from skerry.listing.polling.consensus import Span
+from skerry.listing.polling.last_release import store_marks
 from skerry.listing.protocol import SUBSCRIBE, UNSUBSCRIBE, Subscribe, Subscribed
 from skerry.listing.routes import index_nodes
 from skerry.listing.streams.publisher import Publisher
@@ -43,6 +44,7 @@ class Feed:
         # Each part of the index that is being fed has its own collector, and so its own beat.
         self._beat_at: dict[IndexPart, float] = {}
         self._hosts_read_at, self._hosts_revision = -math.inf, -1
+        store_marks(homes)
         rpc.serve(SUBSCRIBE, self._serve_subscribe, index_nodes(rpc.topology))
         rpc.receive(UNSUBSCRIBE, publisher.unsubscribe, index_nodes(rpc.topology))
 
