@@ -1,14 +1,12 @@
-"""A few index nodes at the whole peak, each with its full share of the work, and with faults.
+"""One region's two index nodes at the whole peak, among 28 that only publish, and with faults.
 
-    python -m benchmarks.index_peak --sites 300 --slowdown 2.5 --faults
+    python -m benchmarks.index_peak --sites 5000 --slowdown 1.5 --faults
 
-The listing code of index nodes and endpoints is the product's, in the simulator, with 1% loss and
-one site cut. An index node's work takes its real time, times `--slowdown`, which stands for a
-slower machine and for the TLS, sockets, tokens and disk that are left out. Sites' work is free.
+The listing code of the two, and of the sites that they collect, is the product's, in the simulator,
+with 1% loss and one site cut. Those sites send the two nodes' share of the pages and polls. An index
+node's work takes its real time, times `--slowdown`, which stands for a slower machine and for the
+TLS, sockets, tokens and disk that are left out. Other work is free.
 
-Each node holds every row and takes every change. A fleet has 30 of them for each part of the index,
-so only that share of the sites lists, polls and keeps rows. Each node has fewer peers than in a
-fleet, and collects more sites. Past 500 sites, one of the three parts is run.
 Give it an idle core.
 """
 
@@ -18,6 +16,7 @@ import time
 from collections import Counter, defaultdict, deque
 
 from benchmarks.cpu_meter import CpuMeter
+from benchmarks.index_peers import FarSite, collect
 from experiments.listing.compare import DETAILED
 from experiments.listing.load import EPOCH_MS, Load
 from experiments.listing.stand_ins import ADMIN, TOKENS, OneReplicaStore, Wan
@@ -30,15 +29,15 @@ from skerry.lab.bench.workload import LIFE_SIGMA, MEAN_LIFE_S
 from skerry.lab.geography import round_trip_ms
 from skerry.listing import ListQuery, RegionListing, SiteListing
 from skerry.listing.polling.voters import Voter
+from skerry.listing.routes import index_line, index_members
 from skerry.mapper import Homes, replace
 from skerry.net.mesh import Mesh
 from skerry.net.rpc import Rpc
-from skerry.net.topology import INDEX_PARTS, Identity, Topology
-from skerry.operator.install.index_places import MOST_SITES_UNSPLIT
+from skerry.net.topology import Identity, Topology, group_of
 from skerry.runtime.charges import Ticket, stop_sampling, ticket
 from skerry.runtime.errors import SkerryError
 
-CALLS_PER_S, NODES_OF_A_PART = 2000, 30
+CALLS_PER_S, SITES_PER_REGION = 2000, 20
 PERIOD_S = 10
 
 
@@ -54,27 +53,32 @@ class Peak:
         self.world = world = World(options.seed)
         Mesh.peers = property(lambda mesh: mesh._nearest_index * (mesh._home.kind == "site"))
         Wan(world, loss=0.01)
-        is_split = options.sites > MOST_SITES_UNSPLIT
-        share = options.scale / (INDEX_PARTS if is_split else 1)
-        servers, tenants = (1_000_000, 50_000) if is_split else (400_000, 5000)
-        self.servers, self.calls_per_s = int(servers * share), CALLS_PER_S * share
-        self.load = Load(options.seed, options.sites, int(tenants * share), self.servers)
-        layout = Layout(options.sites, options.nodes // 2, 1, 2, geography=options.seed)
-        self.topology = topology = Topology(layout.groups())
+        servers, tenants = (1_000_000, 50_000) if options.sites > 300 else (400_000, 5000)
+        self.servers, self.calls_per_s = int(servers * options.rows), CALLS_PER_S * options.calls
+        self.load = Load(options.seed, options.sites, int(tenants * options.rows), self.servers)
+        regions = max(options.sites // SITES_PER_REGION, 2)
+        groups = Layout(options.sites, regions, 1, geography=options.seed).groups()
+        self.topology = topology = Topology(groups)
         world.internet.round_trip_s = lambda *ends: (
             round_trip_ms(*(topology.group(end).position for end in ends)) / 1000
         )
-        self.stores = {site.number: OneReplicaStore() for site in topology.sites()}
-        self.cut = topology.sites()[-1]
-        count = min(options.sites * options.nodes // NODES_OF_A_PART, options.sites - 1)
-        self.readers = set(self.load.chance.sample(list(self.stores)[:-1], count))
+        self.collected = defaultdict(list)
+        for site in topology.sites():
+            self.collected[index_line(topology, site)[0][1][0]].append(site.number)
+        by_load = sorted(self.collected, key=lambda name: len(self.collected[name]))
+        self.real = index_members(topology.group(group_of(by_load[len(by_load) // 2])))
+        near = [number for name in self.real for number in self.collected[name]]
+        self.stores = {site.number: FarSite(site.number) for site in topology.sites()}
+        self.stores |= {number: OneReplicaStore() for number in near}
+        self.readers, self.cut = near, set()
+        self.read_share = len(self.real) / len(self.collected)
         self.endpoints, self.indexes, self.meter = {}, [], SlowMeter(options.slowdown)
-        for group in topology.groups():
+        for group in (*map(topology.site_by_number, near), *topology.index_regions()):
             for member in group.members:
                 process = world.add(Identity(group.kind, member.site, member.name), self._main)
                 if group.kind == "site":
                     self.endpoints[group.number] = process
-                else:
+                elif member.name in self.real:
                     self.indexes.append(process)
         # By project: when its last whole poll began, and the changes that no poll had to list yet.
         self.polled_at, self.changes = {}, defaultdict(deque)
@@ -85,10 +89,13 @@ class Peak:
         group, voter = self.topology.group(rpc.group), Voter(rpc, lambda: True)
         if group.kind == "site":
             listing = SiteListing(Homes(rpc, store := self.stores[group.number]), TOKENS)
-            for duty in store.duties if group.number in self.readers else ():
+            for duty in store.duties:
                 process.runtime.spawn(duty(), "keep rows for a cut")
-        else:
+        elif rpc.name in self.real:
             listing = RegionListing(Homes(rpc, None), TOKENS, voter, styles=INDEX_STYLES)
+        elif listing := self.topology.member(rpc.name).keeps_index:
+            sites = [self.stores[number] for number in self.collected[rpc.name]]
+            process.runtime.spawn(collect(rpc, sites, self.cut, self.real), "publish")
         await rpc.listen(self.topology.member(rpc.name).lan)
         return listing
 
@@ -100,7 +107,7 @@ class Peak:
             process.start()
         self.world.run_for(15)
         self.world.run_until(lambda: all(i.program.collection.is_ready for i in self.indexes))
-        self.world.internet.isolated_sites.add(self.cut.name)
+        self.cut.add(max(self.stores.keys() - self.readers))
         self.world.run_for(15)
         self.began_at = self.world.now
         self.meter.start_sampling()
@@ -125,12 +132,13 @@ class Peak:
     def _write(self, site, server, is_removal=False):
         server = replace(server, updated_at=EPOCH_MS + int(self.world.now * 1000))
         self.stores[site].save(server, is_removal)
-        if site != self.cut.number:
+        if site not in self.cut:
             self.changes[server.project_id].append((self.world.now, server.id))
 
     def _read(self):
         tenant, draw = self.load.tenant(), self.load.chance.random()
-        if (site := self.load.site_of(tenant)) in self.readers:
+        if self.load.chance.random() < self.read_share:
+            site = self.load.chance.choice(self.readers)
             kind, work = ("poll", self._poll) if draw < POLL_SHARE else ("page", self._page)
             limit = LARGE_PAGE if draw > 1 - LARGE_PAGE_SHARE else PAGE
             query = ListQuery(project_id=self.load.projects[tenant], limit=limit)
@@ -192,9 +200,9 @@ class Peak:
 def main():
     parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
     parser.add_argument("--sites", type=int, default=300)
-    parser.add_argument("--nodes", type=int, default=6, choices=range(4, 12, 2))
     parser.add_argument("--slowdown", type=float, default=1)
-    parser.add_argument("--scale", type=float, default=1, help="of the rows and the calls")
+    parser.add_argument("--rows", type=float, default=1, help="as a share of the stated servers")
+    parser.add_argument("--calls", type=float, default=1, help="as a share of the stated peak")
     parser.add_argument("--periods", type=int, default=2, help=f"of {PERIOD_S} s with no fault")
     parser.add_argument("--faults", action="store_true", help="stall a node, and restart another")
     parser.add_argument("--seed", type=int, default=1)
@@ -207,7 +215,7 @@ def main():
     if options.faults:
         peak.stall(peak.indexes[0], 4)
         peak.report("a stall")
-        peak.restart(peak.indexes[2], 3)
+        peak.restart(peak.indexes[1], 3)
         peak.report("a restart")
     for _ in range(options.periods):
         peak.report("no fault")

@@ -95,6 +95,9 @@ class OneReplicaStore:
             return None
         return list(takewhile(lambda change: change.revision > after, reversed(self._feed)))[::-1]
 
+    def status(self) -> SimpleNamespace:
+        return SimpleNamespace(voters=())
+
     def watch(self, *_table) -> None:
         """No project here has a reserve."""
 

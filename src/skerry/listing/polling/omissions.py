@@ -30,7 +30,7 @@ from skerry.listing.routes import index_members, index_nodes
 from skerry.mapper.ages import MAX_DRIFT
 from skerry.net.rpc import Method, Rpc
 from skerry.net.topology import Identity
-from skerry.runtime.errors import OTHER_VERSION, SkerryError, Unavailable
+from skerry.runtime.errors import SkerryError, Unavailable
 
 # A vote counts from when it is the first of these old, until it is the second.
 NOTICE_S, LAPSE_S = 1.6, 4.6
@@ -192,7 +192,7 @@ class Omissions:
             ballot = await self._rpc.call(name, VOTE, asked, 2 * SILENT_S)
         except SkerryError as error:
             # A node of 0.8.0 will vouch for no time before its upgrade.
-            if OTHER_VERSION in error.message:
+            if f"{name} does not serve" in error.message:
                 self._count_on(name, asked.lacking, asked_at)
             return
         finally:
