@@ -3,9 +3,9 @@
     python -m benchmarks.index_peak --sites 5000 --slowdown 1.5 --faults
 
 The listing code of the two, and of the sites that they collect, is the product's, in the simulator,
-with 1% loss and one site cut. Those sites send the two nodes' share of the pages and polls. An index
-node's work takes its real time, times `--slowdown`, which stands for a slower machine and for the
-TLS, sockets, tokens and disk that are left out. Other work is free.
+with 1% loss and one site cut. Those sites send the two nodes' share of the pages and polls. An
+index node's work takes its real time, times `--slowdown`, which stands for a slower machine and for
+the TLS, sockets, tokens and disk that are left out. Other work is free.
 
 Give it an idle core.
 """

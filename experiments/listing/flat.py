@@ -39,8 +39,6 @@ def main() -> None:
     Keeper.lead = _nothing
     if options.design == "every-region":
         index_places.INDEX_REGIONS = options.sites
-    elif options.design != "product":
-        index_places.SITES_PER_INDEX_REGION = options.sites
     parts = max(round(options.sites / 300), 1) if options.design == "split" else 1
     trial = Trial("full", options.sites, 0.01, options.seed)
     trial.fill(BASE_SHARE / parts)

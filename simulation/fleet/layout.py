@@ -10,7 +10,7 @@ from simulation.world.network import certified_key
 from skerry.compute.orders import HostSpec
 from skerry.lab.geography import region_centres, site_position
 from skerry.net.topology import INDEX_PARTS, Group, Member
-from skerry.operator.install.index_places import choose_index_regions, with_parts
+from skerry.operator.install.index_places import choose_index_regions
 
 
 @dataclass(frozen=True)
@@ -30,7 +30,7 @@ class Layout:
     geography: int = 1
     # How many API workers each node of a site starts with.
     workers: int = 0
-    # As in a large fleet. It takes three regions or more.
+    # As in a large fleet that 0.8.0 made. It takes three regions or more.
     splits_index: bool = False
     # How many servers each hub has. They are numbered after `sites`, whose last is their parent.
     hubs: tuple[int, ...] = ()
@@ -39,7 +39,7 @@ class Layout:
         groups = []
         places = enumerate(region_centres(self.geography, self.regions), start=1)
         centres = {f"region-{number:02}": centre for number, centre in places}
-        with_index = choose_index_regions([], centres, self.sites)
+        with_index = choose_index_regions([], centres)
         for number, (region, centre) in enumerate(centres.items(), start=1):
             index_nodes = self.index_nodes if region in with_index else 0
             sites = [
@@ -56,7 +56,7 @@ class Layout:
         for number, servers in enumerate(self.hubs, self.sites + 1):
             hub = self._site(number, parent.region, centres[parent.region], min(servers, 3))
             groups.append(replace(hub, parent=parent.name))
-        regions = with_parts([], [group for group in groups if group.kind == "region"], self.sites)
+        regions = [group for group in groups if group.kind == "region"]
         if self.splits_index:
             regions = [replace(r, index_parts=((r.name, r.number % INDEX_PARTS),)) for r in regions]
         return list({group.name: group for group in groups + regions}.values())

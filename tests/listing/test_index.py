@@ -9,7 +9,7 @@ import pytest
 from skerry.listing import deletions, rows
 from skerry.listing.copies import index as index_module
 from skerry.listing.copies.index import Fit, Index
-from skerry.listing.copies.site_copy import SiteCopy, Update
+from skerry.listing.copies.site_copy import Quiet, SiteCopy, Update
 from skerry.listing.deletions import Grave
 from skerry.mapper import replace
 
@@ -105,9 +105,39 @@ def test_the_oldest_graves_of_any_site_go_first_and_only_their_projects_lose(
     for project_id in "abc":
         index.apply(site.write(remove=[make_server(project_id=project_id)]))
     monkeypatch.setattr(index_module, "MAX_GRAVE_BYTES", index.grave_bytes - 1)
+    monkeypatch.setattr(index_module, "RELIC_BYTES_SHARE", 0)
     for _ in range(3):
         index.trim_graves()
     assert (set(index.graves), index.copies[1].losses) == ({b"b", b"c"}, {b"a": 1})
+
+
+def test_a_small_projects_graves_outlast_a_busy_ones(clock, make_server, monkeypatch):
+    monkeypatch.setattr(index_module, "KEEP_GRAVES_S", -1)
+    monkeypatch.setattr(deletions, "MAX_KEPT", 100)
+    site, index, rare = Site(clock), Index(clock), make_server(project_id="small")
+    index.apply(site.write(remove=[rare]))
+    for _ in range(300):
+        index.apply(site.write(remove=[make_server(project_id="busy")]))
+    copy = index.copies[1]
+    assert (len(index.graves[b"small"]), len(index.graves[b"busy"])) == (1, 102)
+    assert copy.losses == {b"busy": 199}
+    assert copy.since(0).forgotten == 201
+    index.apply(site.write([rare]))
+    assert b"small" not in index.graves
+    index.drop(1)
+    assert index.graves == {}
+
+
+def test_a_quiet_site_is_dated_only_in_a_copy_of_the_same_state(clock, make_server):
+    site, level, behind = Site(clock), Index(clock), Index(clock)
+    first, brief = site.write([make_server()]), make_server()
+    behind.apply(first)
+    for update in (first, site.write([brief]), site.write(remove=[brief])):
+        level.apply(update)
+    quiet = Quiet(9.0, [1], [site.copy.revision], [site.copy.digest])
+    assert (level.date(quiet), level.watermarks) == ([], {1: 9.0})
+    assert [behind.apply(update) for update in behind.date(quiet)] == [Fit.GAP]
+    assert behind.watermarks == {1: first.as_of}
 
 
 def test_update_that_hides_a_server_which_came_and_went_does_not_fit(clock, make_server):
@@ -236,8 +266,8 @@ def test_the_oldest_watermark_is_exact_whatever_was_asked_before():
         elif draw < 0.5:
             index.hold(index.copies.get(site) or SiteCopy(site), as_of)
         else:
-            index.date([Update(site, 0, 0, as_of, forgotten=0)])
+            index.advance([Update(site, 0, 0, as_of, forgotten=0)])
         since, held = now - chance.randrange(30), index.watermarks.values()
         if chance.random() < 0.5:
             oldest = min((at for at in held if at >= since), default=math.inf)
-            assert index.oldest_since(since) == oldest
+            assert index.watermarks.oldest_since(since) == oldest

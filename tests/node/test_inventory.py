@@ -7,7 +7,6 @@ from msgspec.structs import replace
 from skerry.compute.orders import HostSpec
 from skerry.lab.geography import region_centres
 from skerry.net.topology import Topology
-from skerry.operator.install.index_places import choose_index_regions
 from skerry.operator.install.inventory import Inventory, Machine, Site
 from skerry.operator.install.new_groups import plan_additions
 from skerry.operator.install.register import Register
@@ -206,22 +205,25 @@ def test_a_large_fleets_new_region_gets_an_index_only_if_it_is_far_unplaced_or_n
     assert index_positions(added) == [(500.0, 0.0), (), (2.0, 2.0)]
 
 
-def test_a_large_fleet_gets_more_index_regions_so_that_no_link_is_overfilled():
-    centres = dict(enumerate(region_centres(1, 80)))
-    counts = [len(choose_index_regions([], centres, sites)) for sites in (500, 1000, 3000, 5000)]
-    assert counts == [15, 45, 45, 72]
+def test_a_fleet_of_any_size_has_whole_copies_in_as_many_regions():
+    added, _ = plan_additions([], [], regions_at(region_centres(1, 80), 0))
+    topology = Topology(replace(group, has_enrolled=True) for group in added)
+    assert (len(topology.index_regions()), list(topology.index_parts())) == (15, [None])
 
 
-def test_a_growing_fleet_splits_its_index_once_and_keeps_each_part_near(monkeypatch):
-    monkeypatch.setattr("skerry.operator.install.index_places.MOST_SITES_UNSPLIT", 25)
+def test_a_fleet_that_the_last_release_split_keeps_each_part_near():
     centres, groups, machines, history = region_centres(1, 50), [], [], []
     for first, last in ((0, 25), (25, 30), (30, 36), (36, 50)):
         added, more = plan_additions(groups, machines, regions_at(centres[first:last], first))
+        if not groups:
+            keepers = [g for g in added if any(member.keeps_index for member in g.members)]
+            parts = tuple((g.name, number % 3) for number, g in enumerate(keepers))
+            added = [replace(g, index_parts=parts) if g is keepers[0] else g for g in added]
         topology = Topology(groups := groups + [replace(g, has_enrolled=True) for g in added])
         machines += more
         regions = topology.index_regions()
         history.append({each.position: topology.index_part_at(each.name) for each in regions})
-    assert [set(each.values()) for each in history] == [{None}, {None}, {0, 1, 2}, {0, 1, 2}]
+    assert [set(each.values()) for each in history] == [{0, 1, 2}] * 4
     assert history[2].items() < history[3].items()
     for part in range(3):
         places = [place for place, held in history[3].items() if held == part]

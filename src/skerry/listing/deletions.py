@@ -31,10 +31,16 @@ class Grave(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
 
     def beside(self, living: rows.Row | None) -> "Grave":
         """As a copy keeps it, given the row that it replaces there."""
-        made = rows.pack(remains(rows.unpack(living), self.revision, self.at_ms)) if living else b""
-        row = self.row or made
-        basis = int.from_bytes(living[rows.REVISION]) if living and row == made else self.revision
-        return Grave(self.id, self.revision, self.at_ms, row, basis)
+        if self.row or not living:
+            basis = self.revision
+            if living and self.row == self._made_from(living):
+                basis = int.from_bytes(living[rows.REVISION])
+            return Grave(self.id, self.revision, self.at_ms, self.row, basis)
+        basis = int.from_bytes(living[rows.REVISION])
+        return Grave(self.id, self.revision, self.at_ms, self._made_from(living), basis)
+
+    def _made_from(self, living: rows.Row) -> rows.Row:
+        return rows.pack(remains(rows.unpack(living), self.revision, self.at_ms))
 
 
 def remains(server: Server, revision: int, at_ms: int) -> Server:

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from skerry.listing import rows
 from skerry.listing.copies.shelf import EVERY_PROJECT
-from skerry.listing.copies.site_copy import Update
+from skerry.listing.copies.site_copy import Quiet, Update
 from skerry.listing.polling.consensus import Span
 from skerry.listing.query import TO_HASH, ListQuery, Rendered, SiteSummary
 from skerry.models.servers import Server
@@ -48,6 +48,8 @@ class Subscribe(msgspec.Struct, array_like=True):
     has_witnesses: bool = True
     follows: int = 0
     part: IndexPart = None
+    # It runs 0.9.0 or later, and follows an index node.
+    takes_quiet: bool = False
 
 
 class Retirements(msgspec.Struct, array_like=True, kw_only=True):
@@ -81,6 +83,10 @@ class Subscribed(msgspec.Struct, array_like=True):
 class Push(msgspec.Struct, array_like=True):
     run: int
     updates: bytes
+    # Nothing reads these two, but they hold their places for 0.8.0.
+    marks: dict[str, int] | None = None
+    marks_as_of: dict[int, float | None] = {}
+    quiet: list[Quiet] = []
 
 
 class Pull(msgspec.Struct, array_like=True):
@@ -257,6 +263,7 @@ SUMMARIES: Method[str, list[SiteSummary]] = Method("listing.summaries", str, lis
 
 _decode_updates = msgspec.msgpack.Decoder(list[Update]).decode
 _decode_texts, _text_of = msgspec.msgpack.Decoder(list[bytes]).decode, attrgetter("text")
+_row_of = attrgetter("row")
 _id_in = itemgetter(slice(len('{"id":"'), len('{"id":"') + 36))
 
 
@@ -295,7 +302,9 @@ class Codec:
 
     def pack_updates(self, updates: list[Update]) -> bytes:
         """A row's frame is a third of its compressed size, as it has a hash and a second id."""
-        return self.compress(encode([_with_rows(update, rows.body_of, True) for update in updates]))
+        return self.compress(
+            encode([_with_rows(replace(update), rows.body_of, True) for update in updates])
+        )
 
     def unpack_updates(self, packed: bytes) -> list[Update]:
         try:
@@ -328,7 +337,10 @@ def _hashed(text: bytes) -> bytes:
 
 
 def _with_rows(update: Update, convert: Callable[[bytes], bytes], is_bare: bool) -> Update:
-    if not (update.rows or update.graves):
-        return update
-    graves = tuple([replace(g, row=convert(g.row)) if g.row else g for g in update.graves])
-    return replace(update, rows=tuple(map(convert, update.rows)), graves=graves, is_bare=is_bare)
+    """It changes the update itself, which is its caller's own."""
+    if update.rows or update.graves:
+        update.rows, update.is_bare = tuple(map(convert, update.rows)), is_bare
+        if any(map(_row_of, update.graves)):
+            graves = (replace(g, row=convert(g.row)) if g.row else g for g in update.graves)
+            update.graves = tuple(graves)
+    return update

@@ -13,15 +13,18 @@ says which graves it leaves out, and fits only a copy that has those.
 import math
 from collections.abc import Callable, Iterable, Iterator
 from enum import Enum, auto
-from itertools import compress
+from heapq import heappop, heappush
+from operator import attrgetter
 
 from skerry.listing import deletions
+from skerry.listing.copies.relics import Relics
 from skerry.listing.copies.shelf import EVERY_PROJECT, Shelves
-from skerry.listing.copies.site_copy import Mark, SiteCopy, Unseen, Update, Version
+from skerry.listing.copies.site_copy import Mark, Quiet, SiteCopy, Unseen, Update, Version
+from skerry.listing.copies.watermarks import Watermarks
 from skerry.listing.deletions import Grave
 from skerry.listing.parts import part_of, part_of_row
 from skerry.listing.polling.arrivals import FROM_THE_START, Arrivals
-from skerry.listing.rows import ID_BYTES, REVISION, Row, project_of, site_of
+from skerry.listing.rows import ID_BYTES, REVISION, Row, site_of
 from skerry.net.topology import IndexPart
 from skerry.runtime import Clock
 
@@ -29,10 +32,13 @@ from skerry.runtime import Clock
 MAX_GRAVE_BYTES = 96 << 20
 # Past the number that a site itself keeps, which at the busiest is the deletions of 5 s.
 KEEP_GRAVES_S = 120.0
+# Of the graves that a site keeps and of their room, for each project's relics and for all.
+RELICS_SHARE, RELIC_BYTES_SHARE = 1 / 50, 1 / 2
 SHED_ROWS_PER_STEP = 100
 
 # A site's number, and EVERY_PROJECT or one that is late there.
 Key = tuple[int, bytes]
+_digest_of, _revision_of, _as_of = map(attrgetter, ("digest", "revision", "as_of"))
 
 
 class Fit(Enum):
@@ -47,17 +53,14 @@ class Index:
         self.part: IndexPart = None
         # Bit n is set if there is a copy of site n.
         self.held = 0
-        # Each copy's `as_of` again, so that a page need not visit every copy.
-        self.watermarks: dict[int, float] = {}
-        # The same in two parts, with a time that no recent one is before. See `older_than`.
-        self._old: dict[int, float] = {}
-        self._recent: dict[int, float] = {}
-        self._recent_from = math.inf
-        self._is_recent_from_exact = True
+        self.watermarks = Watermarks()
         # The copies that have late projects.
         self.partial: dict[int, SiteCopy] = {}
         self.shelves, self.graves = Shelves(), Shelves()
-        self.grave_bytes = 0
+        self.grave_bytes, self._relics = 0, Relics()
+        # A heap of the sites that have graves, each by no later than when its first one arrived.
+        self._burials: list[tuple[float, int]] = []
+        self._burying: set[int] = set()
         # For a poll from any later time, no grave is missing.
         self.stirred_at = -math.inf
         # Rises whenever any row changes.
@@ -86,39 +89,57 @@ class Index:
         held = self.version(*key)
         return held.is_behind(other) if held else key[1] == EVERY_PROJECT
 
-    def older_than(self, time: float) -> list[int]:
-        """It reads every watermark only once the oldest recent one may have got that old."""
-        recent = self._recent
-        if self._recent_from < time and self._oldest_recent() < time:
-            for site in list(compress(recent, map(float(time).__gt__, recent.values()))):
-                self._old[site] = recent.pop(site)
-            self._is_recent_from_exact = False
-        return [site for site, as_of in self._old.items() if as_of < time]
+    def date(self, quiet: Quiet) -> list[Update]:
+        """Gives those copies a later time, in loops of C. Returns a watermark for any that differ."""
+        sites, as_of = quiet.sites, quiet.as_of
+        copies = list(filter(None, map(self.copies.get, sites)))
+        if (
+            list(map(_digest_of, copies)) == quiet.digests
+            and list(map(_revision_of, copies)) == quiet.revisions
+            and max(map(_as_of, copies), default=as_of) <= as_of
+            and self.partial.keys().isdisjoint(sites)
+        ):
+            for copy in copies:
+                copy.as_of = as_of
+            self.watermarks.note(sites, as_of)
+            return []
+        updates = []
+        for site, revision, digest in zip(sites, quiet.revisions, quiet.digests, strict=True):
+            hosts = self.copies[site].hosts if site in self.copies else None
+            updates.append(Update(site, revision, digest, as_of, forgotten=0, omitted=revision))
+            updates[-1].hosts, updates[-1].part = hosts, self.part
+        return self.advance(updates)
 
-    def oldest_since(self, time: float) -> float:
-        """The oldest watermark that is no earlier, or infinity."""
-        self.older_than(time)
-        return min([self._oldest_recent(), *(at for at in self._old.values() if at >= time)])
-
-    def _oldest_recent(self) -> float:
-        if not self._is_recent_from_exact:
-            self._recent_from = min(self._recent.values(), default=math.inf)
-            self._is_recent_from_exact = True
-        return self._recent_from
-
-    def date(self, updates: list[Update]) -> list[Update]:
-        """Most are a quiet site's, and only give its copy a later time. Returns the others."""
-        others, times, copies = [], dict[int, float](), self.copies
+    def advance(self, updates: list[Update]) -> list[Update]:
+        """Applies the usual ones, which go on from their copy's state. Returns the others."""
+        others, dated, copies, now = [], dict[float, list[int]](), self.copies, self._now()
         for new in updates:
-            copy = copies.get(new.site)
-            if not copy or new.digest != copy.digest or new.graves or new.apart or copy.late:
+            copy, rows, graves = copies.get(new.site), new.rows, new.graves
+            if not copy or new.apart or new.project or copy.late or new.part != self.part:
                 others.append(new)
             elif new.forgotten is None or max(new.omitted, new.forgotten) > copy.revision:
                 others.append(new)  # It may lack some graves.
-            elif new.as_of > copy.as_of:
-                copy.revision, copy.hosts = new.revision, new.hosts
-                times[new.site] = copy.as_of = new.as_of
-        self._note_watermarks(times)
+            elif new.digest == copy.digest and not graves:
+                if new.as_of > copy.as_of:
+                    copy.revision, copy.hosts, copy.as_of = new.revision, new.hosts, new.as_of
+                    dated.setdefault(new.as_of, []).append(new.site)
+            elif (
+                new.revision > copy.revision
+                and new.as_of > copy.as_of
+                and not new.is_whole
+                and (not rows or int.from_bytes(rows[0][REVISION]) > copy.revision)
+                and new.digest == copy.digest_after(rows, gone := new.gone_ids() if graves else [])
+                and not (graves and copy.lacks_graves_for(new, copy.revision))
+            ):
+                self.state_before = Mark(copy.revision, copy.as_of)
+                copy.arrivals.note(now, copy.revision)
+                self.change(copy, rows, gone, new.revision, new.digest, graves)
+                copy.changed_at, copy.hosts, copy.as_of = now, new.hosts, new.as_of
+                dated.setdefault(new.as_of, []).append(new.site)
+            else:
+                others.append(new)
+        for as_of, sites in dated.items():
+            self.watermarks.note(sites, as_of)
         return others
 
     def apply(self, update: Update) -> Fit:
@@ -132,7 +153,7 @@ class Index:
         if update.digest == copy.digest_for(update):
             if update.as_of <= version.as_of:
                 return Fit.APPLIED
-            if held and not self.date([update]):
+            if held and not self.advance([update]):
                 return Fit.APPLIED
         elif not version.is_behind(update):
             return Fit.OUTDATED
@@ -163,7 +184,7 @@ class Index:
         is_later = digest != copy.digest and update.as_of > version.as_of
         if is_later and update.revision < version.revision:
             # The site has gone back to an old disk, and will use its revisions again.
-            self.drop_graves(copy, math.inf)
+            self._forget_graves(copy)
             copy.losses, copy.forgotten, copy.last_buried = {}, 0, 0
             reached, forgotten = FROM_THE_START, update.revision
         self._move_on(copy, update)
@@ -183,7 +204,7 @@ class Index:
 
     def hold(self, copy: SiteCopy, as_of: float) -> None:
         copy.as_of = as_of
-        self._note_watermark(copy.number, as_of)
+        self.watermarks.note((copy.number,), as_of)
         if copy.number not in self.copies:
             self.copies[copy.number] = copy
             self.held |= 1 << copy.number
@@ -191,11 +212,10 @@ class Index:
     def drop(self, site: int) -> None:
         if copy := self.copies.pop(site, None):
             self.held ^= 1 << site
-            del self.watermarks[site], (self._old if site in self._old else self._recent)[site]
-            self._is_recent_from_exact = False
+            self.watermarks.forget(site)
             self.partial.pop(site, None)
             self.change(copy, (), list(copy.rows), copy.revision, 0)
-            self.drop_graves(copy, math.inf)
+            self._forget_graves(copy)
 
     def shed_other_parts(self, copy: SiteCopy) -> Iterator[None]:
         """What is left is a copy of this index's part, with the same revision, age and arrivals."""
@@ -221,78 +241,92 @@ class Index:
         digest: int,
         graves: Iterable[Grave] = (),
     ) -> None:
-        held, shelve = copy.rows, self.shelves.change
+        held, shelve, relics, removed = copy.rows, self.shelves.change, self._relics.by_id, {}
         copy.tally(rows, gone)
-        removed = {server_id: held.pop(server_id) for server_id in gone if server_id in held}
-        for server_id, row in removed.items():
-            shelve(server_id, row, None)
+        for server_id in gone:
+            if old := held.pop(server_id, None):
+                removed[server_id] = old
+                shelve(server_id, old, None)
         for row in rows:
             old = held.pop(server_id := row[:ID_BYTES], None)
             held[server_id] = row
             project = shelve(server_id, old, row)
-            if not old and self.on_new_row:
-                self.on_new_row(project, copy.number)
-            if not old and server_id in copy.graves:
-                self._unbury(copy, server_id)
+            if not old:
+                if self.on_new_row:
+                    self.on_new_row(project, copy.number)
+                if server_id in copy.graves or server_id in relics:
+                    self._unbury(copy, server_id)
         for grave in graves:
             is_new = grave.id not in held and grave.id not in copy.graves
             if is_new and (grave.row or grave.id in removed):
+                if grave.id in relics:
+                    self._unbury(copy, grave.id)
                 grave = grave.beside(removed.get(grave.id))
                 copy.last_buried = max(copy.last_buried, grave.revision)
                 copy.graves[grave.id] = copy.last_buried, grave
                 self.graves.change(grave.id, None, grave.row)
                 self.grave_bytes += len(grave.row)
+        if graves and copy.number not in self._burying:
+            self._burying.add(copy.number)
+            heappush(self._burials, (-math.inf, copy.number))
         if len(copy.graves) > deletions.MAX_KEPT:
-            self.drop_graves(copy, 0)
+            old_revision = copy.last_buried
+            if self._keeps_recent_graves:
+                old_revision = copy.arrivals.floor(self._now() - KEEP_GRAVES_S, old_revision)
+            self._drop_graves(copy, old_revision, deletions.MAX_KEPT)
         copy.revision, copy.digest = revision, digest
         self.changes += 1
 
-    def drop_graves(self, copy: SiteCopy, up_to_revision: float) -> None:
-        """And any more than a site keeps, unless they are recent."""
-        old = copy.last_buried
-        if self._keeps_recent_graves:
-            old = copy.arrivals.floor(self._now() - KEEP_GRAVES_S, old)
-        while copy.graves:
-            revision, grave = next(iter(copy.graves.values()))
-            is_surplus = len(copy.graves) > deletions.MAX_KEPT and revision <= old
-            if not (is_surplus or revision <= up_to_revision):
-                return
-            self._unbury(copy, grave.id)
-            copy.lose(project_of(grave.row), grave.revision)
-            heard_at = copy.arrivals.time_of(revision)
-            self.stirred_at = max(self.stirred_at, heard_at)
-            if grave.revision > copy.unseen.revision:
-                copy.unseen = Unseen(grave.revision, heard_at=max(heard_at, copy.unseen.heard_at))
-
     def trim_graves(self) -> None:
-        """While they take too much room, each call drops the oldest hundredth of their time."""
-        if self.grave_bytes > MAX_GRAVE_BYTES:
-            copies = [copy for copy in self.copies.values() if copy.graves]
-            oldest = min(c.arrivals.time_of(next(iter(c.graves.values()))[0]) for c in copies)
-            until = math.nextafter(oldest + (self._now() - oldest) / 100, math.inf)
-            for copy in copies:
-                self.drop_graves(copy, copy.arrivals.floor(until, copy.last_buried))
+        """While they take too much room, it drops those that arrived first."""
+        burials = self._burials
+        while self.grave_bytes > MAX_GRAVE_BYTES and burials:
+            at, site = heappop(burials)
+            if (copy := self.copies.get(site)) and (first_at := _first_buried_at(copy)) <= at:
+                # With the next hundredth of their time, as each site's turn has a cost of its own.
+                until = first_at + (self._now() - first_at) / 100 if first_at > -math.inf else at
+                until = math.nextafter(until, math.inf)
+                first = next(iter(copy.graves.values()))[0]
+                self._drop_graves(copy, max(copy.arrivals.floor(until, copy.last_buried), first))
+            if copy and copy.graves:
+                heappush(burials, (_first_buried_at(copy), site))
+            else:
+                self._burying.remove(site)
 
-    def _note_watermark(self, site: int, as_of: float) -> None:
-        if self._recent.get(site) == self._recent_from:
-            self._is_recent_from_exact = False
-        self.watermarks[site] = self._recent[site] = as_of
-        self._old.pop(site, None)
-        self._recent_from = min(self._recent_from, as_of)
+    def _drop_graves(self, copy: SiteCopy, up_to_revision: float, but: int = 0) -> None:
+        """They are no longer passed on. Polls can do without them while they are relics."""
+        graves, most = (
+            copy.graves,
+            int(deletions.MAX_KEPT * RELICS_SHARE) * self._keeps_recent_graves,
+        )
+        while len(graves) > but and (first := next(iter(graves.values())))[0] <= up_to_revision:
+            revision, grave = first
+            del graves[grave.id]
+            self.grave_bytes -= len(grave.row)
+            copy.forgotten = max(copy.forgotten, grave.revision)
+            heard_at, room = copy.arrivals.time_of(revision), MAX_GRAVE_BYTES * RELIC_BYTES_SHARE
+            self.stirred_at = max(self.stirred_at, heard_at)
+            for row, lost_at in self._relics.add(grave.row, heard_at, most, int(room)):
+                self._lose(self.copies.get(site_of(row), copy), row, lost_at)
 
-    def _note_watermarks(self, times: dict[int, float]) -> None:
-        if self._recent_from in map(self._recent.get, times):
-            self._is_recent_from_exact = False
-        self.watermarks |= times
-        self._recent |= times
-        for site in self._old.keys() & times.keys():
-            del self._old[site]
-        self._recent_from = min([self._recent_from, *times.values()])
+    def _lose(self, copy: SiteCopy, row: Row, heard_at: float) -> None:
+        revision = int.from_bytes(row[REVISION])
+        copy.lose(self.graves.change(row[:ID_BYTES], row, None), revision)
+        if revision > copy.unseen.revision:
+            copy.unseen = Unseen(revision, heard_at=max(heard_at, copy.unseen.heard_at))
+
+    def _forget_graves(self, copy: SiteCopy) -> None:
+        for server_id in (*copy.graves, *self._relics.ids_at(copy.number)):
+            self._unbury(copy, server_id)
+        self.stirred_at = self._now()
 
     def _unbury(self, copy: SiteCopy, server_id: bytes) -> None:
-        row = copy.graves.pop(server_id)[1].row
+        if server_id in copy.graves:
+            row = copy.graves.pop(server_id)[1].row
+            self.grave_bytes -= len(row)
+        else:
+            row = self._relics.remove(server_id)[0]
         self.graves.change(server_id, row, None)
-        self.grave_bytes -= len(row)
 
     def _move_on(self, copy: SiteCopy, update: Update) -> None:
         """The projects that the update sets apart stay as old as they were."""
@@ -306,3 +340,7 @@ class Index:
             if not copy.late:
                 del self.partial[copy.number]
         copy.revision = update.revision
+
+
+def _first_buried_at(copy: SiteCopy) -> float:
+    return copy.arrivals.time_of(next(iter(copy.graves.values()))[0]) if copy.graves else math.inf

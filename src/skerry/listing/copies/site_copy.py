@@ -88,6 +88,15 @@ class Update(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
         return tuple(filter(self.covers, rows) if self.project or self.apart else rows)
 
 
+class Quiet(msgspec.Struct, array_like=True, gc=False):
+    """The watermarks of sites that have not changed since they were last pushed, in columns."""
+
+    as_of: float
+    sites: list[int]
+    revisions: list[int]
+    digests: list[int]
+
+
 class Unseen(NamedTuple):
     """Lost graves that came late, or never. Their site reached that revision between the times."""
 
@@ -113,6 +122,11 @@ class Version:
 
 
 class SiteCopy(Version):
+    __slots__ = (
+        *("_digests", "_part_digests", "arrivals", "digest", "forgotten", "graves", "hosts"),
+        *("last_buried", "late", "losses", "number", "part", "rows", "unseen"),
+    )
+
     def __init__(self, number: int, part: IndexPart = None) -> None:
         super().__init__()
         self.number, self.part = number, part

@@ -304,7 +304,7 @@ class Collection:
     def _tend_sites(self, now: float) -> None:
         runtime, held, old = self._rpc.runtime, self._index.watermarks, now - SILENT_S
         slack_s = self._slack_s
-        for number in sorted((*self._index.older_than(old), *self.lateness.unheld())):
+        for number in sorted((*held.older_than(old), *self.lateness.unheld())):
             site = self._rpc.topology.site_by_number(number)
             if site and site.name not in self._followed_sites:
                 self._follow(site)

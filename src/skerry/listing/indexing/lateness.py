@@ -106,7 +106,7 @@ class Lateness:
 
     def lacking(self, age_s: float = BOUND_S) -> list[int]:
         """The sites that this node has no copy of, or only an older one."""
-        sites = (*self._index.older_than(self._now() - age_s), *self.unheld())
+        sites = (*self._index.watermarks.older_than(self._now() - age_s), *self.unheld())
         return sorted(filter(self.served_sites.__contains__, sites))
 
     def unheld(self) -> list[int]:
@@ -298,7 +298,7 @@ class Lateness:
     def _offered_old(self, project: bytes | None) -> list[Key]:
         if not self._offers:
             return []
-        old = (*self._index.older_than(self._now() - DOUBTED_S), *self.unheld())
+        old = (*self._index.watermarks.older_than(self._now() - DOUBTED_S), *self.unheld())
         keys = [(site, EVERY_PROJECT) for site in old]
         for site, copy in self._index.partial.items():
             keys += [(site, each) for each in copy.late if project in (None, each)]

@@ -146,7 +146,7 @@ class Provisions:
     def _level_at(self, site: int) -> float:
         """This index has every change from before then, of the other sites that it hears."""
         now, watermarks = self._clock.monotonic(), self._index.watermarks
-        if (oldest := self._index.oldest_since(now - rounds.BOUND_S)) != watermarks.get(site):
+        if (oldest := watermarks.oldest_since(now - rounds.BOUND_S)) != watermarks.get(site):
             return min(oldest, now)
         heard = (at for other, at in watermarks.items() if other != site and at >= oldest)
         return min(heard, default=now)

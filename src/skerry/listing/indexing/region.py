@@ -246,7 +246,9 @@ class RegionListing:
             Sought(query, filters, request.after, request.count, request.without_site),
             news,
             lambda: standings.append(
-                self._standing(peer, query.project or None, request.about_sites)
+                self._standing(
+                    peer, query.project or None, request.about_sites, request.wants_row_ages
+                )
             ),
             partial(self._readers.turn, query.project_id, True) if is_plain_poll else None,
         )
@@ -290,8 +292,8 @@ class RegionListing:
             raise Unavailable(f"{self._rpc.name} reaches no other node of its region.")
         for (_, site), before in unshared.items():
             standing.lagging.add(site)
-            if site in standing.watermarks:
-                standing.watermarks[site] = min(standing.watermarks[site], before.as_of)
+            as_of = standing.watermarks.get(site, standing.others)
+            standing.watermarks[site] = min(as_of, before.as_of)
             if site in standing.revisions:
                 standing.revisions[site] = min(standing.revisions[site], before.revision)
         return found._replace(rows=left)
@@ -343,7 +345,7 @@ class RegionListing:
         require_reader(await self._authenticate(token), project_id)
         await self._readers.turn(project_id)
         self._require_part(None, project_id)
-        standing = self._standing(peer, project := project_id.encode(), [])
+        standing = self._standing(peer, project := project_id.encode(), [], dates_all=True)
         if standing.state is State.OUTDATED:
             raise self._behind()
         shelf = self.index.shelves.get(project)
@@ -394,12 +396,15 @@ class RegionListing:
         if not self.collection.is_ready:
             raise Unavailable(f"{self._rpc.name} is rebuilding its listing index.")
 
-    def _standing(self, asker: Identity, project: bytes | None, about: list[int]) -> _Standing:
+    def _standing(
+        self, asker: Identity, project: bytes | None, about: list[int], dates_all: bool = False
+    ) -> _Standing:
         """Of one project's rows, or with None of every project's."""
-        copies, held, watermarks = self.index.copies, self.index.held, self.index.watermarks.copy()
+        copies, held, dates = self.index.copies, self.index.held, self.index.watermarks
         revisions = {number: copies[number].revision for number in about if number in copies}
         lags_at = self._clock.monotonic() - LAGGING_S
-        lagging, others = {*self.index.older_than(lags_at)}, self.index.oldest_since(lags_at)
+        lagging, others = {*dates.older_than(lags_at)}, dates.oldest_since(lags_at)
+        watermarks = dates.copy() if dates_all else {n: dates[n] for n in (*lagging, *revisions)}
         for number, copy in self.index.partial.items():
             late = copy.oldest() if project is None else copy.late.get(project, copy)
             watermarks[number] = late.as_of
@@ -416,7 +421,7 @@ class RegionListing:
         if (state := self._lateness.state(project, asker.site)) >= State.AWAY:
             # An age may be overstated. The asker then names every site, or asks another node.
             past_bound = self._clock.monotonic() - PATIENCE_S
-            watermarks = {number: min(at, past_bound) for number, at in watermarks.items()}
+            watermarks = {n: min(at, past_bound) for n, at in (dates | watermarks).items()}
             lagging, others = set(watermarks), math.inf
         if asker.site != self._rpc.site and (
             self._lateness.is_shut_in() or self._lateness.is_on_the_smaller_side()
@@ -429,8 +434,8 @@ class RegionListing:
 
     def _age_of_available_ms(self) -> float:
         now = self._clock.monotonic()
-        ages = (at_most_ms(now - copy.as_of) for copy in self.index.copies.values())
-        return max((age for age in ages if age <= BOUND_MS), default=0)
+        oldest = self.index.watermarks.oldest_since(now - BOUND_S)
+        return min(at_most_ms(now - min(oldest, now)), BOUND_MS)
 
 
 def _digest(found: list[rows.Row]) -> bytes:

@@ -54,7 +54,8 @@ class Consensus:
         self._now, self._wall = clock.monotonic, clock.wall
         # By site: what this node has read itself, and the latest from anywhere.
         self._own: dict[int, Reading] = {}
-        self._all: dict[int, Reading] = {}
+        # The latter is when it was heard, and its span's bounds less their clocks' rates times now.
+        self._all: dict[int, tuple[float, float, float]] = {}
         self._agreed: deque[Reading] = deque()
         # By the latest time shown, how many milliseconds the monotonic clock was ahead of it.
         self._offsets = Arrivals()
@@ -66,14 +67,17 @@ class Consensus:
         return Span(min(span.earliest for span in spans), spans[-1].latest)
 
     def take(self, walls: dict[int, Span], asked_at: float, is_own: bool) -> None:
+        now = self._now()
+        slow, fast = now * (1 - MAX_DRIFT), asked_at * (1 + MAX_DRIFT)
         for site, span in walls.items():
             if math.isfinite(span.earliest + span.latest):
-                self._all[site] = Reading(span, asked_at, self._now())
+                self._all[site] = now, span.earliest - slow, span.latest - fast
                 if is_own:
-                    self._own[site] = self._all[site]
+                    self._own[site] = Reading(span, asked_at, now)
 
     def own_walls(self) -> dict[int, Span]:
-        return self._fresh(self._own)
+        now = self._now()
+        return {n: each.at(now) for n, each in self._own.items() if now - each.heard_at < LEASE_S}
 
     @property
     def is_due(self) -> bool:
@@ -81,14 +85,17 @@ class Consensus:
 
     def agree(self, sites_heard: int) -> None:
         """Most of their clocks are no earlier than the span, and most are no later."""
-        now, spans = self._now(), list(self._fresh(self._all).values())
+        now = self._now()
+        spans = [each for each in self._all.values() if now - each[0] < LEASE_S]
         if len(spans) < (most := max(sites_heard, len(spans)) // 2 + 1):
             return
-        earliest, latest = (sorted(side) for side in zip(*spans, strict=True))
-        if latest[most - 1] - earliest[-most] <= MAX_AHEAD_S:
+        _, lows, highs = zip(*spans, strict=True)
+        earliest = sorted(lows)[-most] + now * (1 - MAX_DRIFT)
+        latest = sorted(highs)[most - 1] + now * (1 + MAX_DRIFT)
+        if latest - earliest <= MAX_AHEAD_S:
             if before := self.now():
                 self._offsets.note(before.latest + SPREAD_S, int((now - before.latest) * 1000))
-            self._agreed.append(Reading(Span(earliest[-most], latest[most - 1]), now, now))
+            self._agreed.append(Reading(Span(earliest, latest), now, now))
             while self._agreed[0].heard_at < now - SPREAD_S:
                 self._agreed.popleft()
 
@@ -109,7 +116,3 @@ class Consensus:
         assert span is not None
         ago_s = now - time - self._offsets.floor(time, int((now - span.latest) * 1000)) / 1000
         return now - ago_s - abs(ago_s) * MAX_DRIFT
-
-    def _fresh(self, readings: dict[int, Reading]) -> dict[int, Span]:
-        now = self._now()
-        return {n: each.at(now) for n, each in readings.items() if now - each.heard_at < LEASE_S}

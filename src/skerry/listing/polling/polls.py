@@ -155,12 +155,14 @@ class Poll:
         """The sites of which some deletion may be missing, each with the latest such."""
         (since, left_out), copies = self.debt, self._index.copies
         doubted = copies if left_out is None or since <= self._index.stirred_at else left_out
+
+        def has_lost(site: int) -> bool:
+            return site in copies and last_loss(copies[site], project) > 0
+
         return {
             site: last_loss(copies[site], project)
-            for site in sorted(doubted.keys() & sites.keys())
-            if site in copies
-            and copies[site].forgotten
-            and why_incomplete(copies[site], project, self.floors(site), sites[site])
+            for site in sorted(filter(has_lost, doubted.keys() & sites.keys()))
+            if why_incomplete(copies[site], project, self.floors(site), sites[site])
         }
 
     def why_incomplete(self, project: bytes, sites: dict[int, str]) -> str | None:
@@ -185,7 +187,11 @@ class Polls:
     def older_than(self, age_s: float, sites: Container[int], project: bytes) -> Revisions:
         """Those of the sites of which the project's rows are older, each with its revision."""
         oldest, found = self._now() - age_s, {}
-        doubted = (*self._index.older_than(oldest), *self._index.partial, *self._unheld())
+        doubted = (
+            *self._index.watermarks.older_than(oldest),
+            *self._index.partial,
+            *self._unheld(),
+        )
         for site in filter(sites.__contains__, doubted):
             if (copy := self._index.copies.get(site)) is None:
                 found[site] = FROM_THE_START

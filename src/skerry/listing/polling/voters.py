@@ -35,7 +35,7 @@ class Electorate(NamedTuple):
         regions = (region for region in topology.index_regions() if region.has_started)
         names = list(chain.from_iterable(map(_able, regions)))
         if len(names) < VOTERS:
-            sites = topology.served_sites()
+            sites = [site for site in topology.served_sites() if not site.parent]
             spread = sites[:: max(len(sites) // (VOTERS - len(names)), 1)]
             names += filter(None, chain.from_iterable(zip_longest(*map(_able, spread))))
         names = names[: (min(len(names), VOTERS) - 1) | 1]

@@ -14,8 +14,10 @@ from collections.abc import Awaitable, Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from skerry.listing.copies.index import Index
-from skerry.listing.copies.site_copy import SiteCopy, Update
+from skerry.listing.copies.site_copy import Quiet, SiteCopy, Update
 from skerry.listing.protocol import (
     CONFIRM,
     PULL,
@@ -37,12 +39,17 @@ from skerry.runtime.errors import SkerryError, Unavailable
 # After compression, this takes half a second on the worst link.
 MAX_PUSH_BYTES = 32 << 10
 CONFIRM_EVERY_BYTES = 64 << 10
+# An index node rounds its watermarks down to this, so that many sites share one.
+GRID_S = 1 / 64
+# In so many pushes a quiet site is sent in full once, in case the news of its hosts was lost.
+FULL_EVERY = 16
 
 
 @dataclass(slots=True)
 class _Lease:
     part: IndexPart
     ends_at: float = 0.0
+    takes_quiet: bool = False
     # Pushed since the subscriber was last asked to confirm.
     pushed_bytes: int = 0
     unconfirmed_since: float = math.inf
@@ -70,6 +77,8 @@ class Publisher:
         self.run = int.from_bytes(rpc.runtime.secret_bytes(6))
         self._leases: dict[str, _Lease] = {}
         self._published: defaultdict[IndexPart, dict[int, int]] = defaultdict(dict)
+        self._hosts: dict[int, dict[str, str] | None] = {}
+        self._pushes = 0
         self._transfers = Transfers(rpc, index, codec, self.run)
         # Any node of a region may try a pull from an index: see `second_opinions.py`.
         allow = regions if rpc.identity.role == "region" else index_nodes(rpc.topology)
@@ -88,6 +97,7 @@ class Publisher:
         now = self._clock.monotonic()
         lease = self._leases.setdefault(peer.name, _Lease(request.part))
         lease.part, lease.ends_at = request.part, now + LEASE_S
+        lease.takes_quiet = request.takes_quiet
         copies = (self._index.copies.get(site) for site in request.lacking)
         offers = [copy.narrowed(copy.watermark(), request.part) for copy in copies if copy]
         return Subscribed(self.run, now, offers)
@@ -104,7 +114,7 @@ class Publisher:
         self._expire(now)
         news = {copy: published.get(copy.number, copy.revision) for copy in copies}
         published.update((copy.number, copy.revision) for copy in news)
-        shared = self._pack(news, part) if news and self._leases else None
+        shared, self._pushes = dict[bool, Push](), self._pushes + 1
         for subscriber, lease in self._leases.items():
             if lease.part != part:
                 continue
@@ -114,17 +124,39 @@ class Publisher:
             elif lease.missed:
                 missed, lease.missed = lease.missed, {}
                 self._push(subscriber, lease, self._pack(news | missed, part), now)
-            elif shared:
-                self._push(subscriber, lease, shared, now)
+            elif news:
+                if lease.takes_quiet not in shared:
+                    pack = self._pack_with_quiet if lease.takes_quiet else self._pack
+                    shared[lease.takes_quiet] = pack(news, part)
+                self._push(subscriber, lease, shared[lease.takes_quiet], now)
 
     def restart(self, site: int) -> None:
         """Subscribers hold what this node does, so the next push can spare each of them a pull."""
         if copy := self._index.copies.get(site):
             self._published[self._index.part][site] = copy.revision
 
-    def _pack(self, revisions: dict[SiteCopy, int], part: IndexPart) -> Push:
+    def _pack_with_quiet(self, revisions: dict[SiteCopy, int], part: IndexPart) -> Push:
+        changed, groups = {}, dict[float, Quiet]()
+        for copy, revision in revisions.items():
+            is_same = revision == copy.revision and copy.hosts == self._hosts.get(copy.number)
+            is_plain = copy.part == part and not copy.late
+            if is_same and is_plain and (self._pushes + copy.number) % FULL_EVERY:
+                as_of = _rounded(copy.as_of)
+                quiet = groups.get(as_of) or groups.setdefault(as_of, Quiet(as_of, [], [], []))
+                quiet.sites.append(copy.number)
+                quiet.revisions.append(revision)
+                quiet.digests.append(copy.digest)
+            else:
+                changed[copy], self._hosts[copy.number] = revision, copy.hosts
+        return replace(self._pack(changed, part, is_rounded=True), quiet=list(groups.values()))
+
+    def _pack(
+        self, revisions: dict[SiteCopy, int], part: IndexPart, is_rounded: bool = False
+    ) -> Push:
         """All the changes if they fit, else all but the bulky ones, else fewer sites' too."""
         updates = [copy.narrowed(copy.since(at), part) for copy, at in revisions.items()]
+        for update in updates if is_rounded else ():
+            update.as_of = _rounded(update.as_of)
         if not (packed := self._pack_within(updates, MAX_PUSH_BYTES)):
             self._counts["listing_pushes_thinned"] += 1
             updates = [
@@ -159,3 +191,7 @@ class Publisher:
     def _expire(self, now: float) -> None:
         self._leases = {name: lease for name, lease in self._leases.items() if lease.ends_at > now}
         self._transfers.expire()
+
+
+def _rounded(as_of: float) -> float:
+    return as_of - as_of % GRID_S

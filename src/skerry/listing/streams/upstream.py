@@ -123,15 +123,25 @@ class Upstream:
         except SkerryError:
             self._runtime.counts["listing_pushes_dropped"] += 1
             return
-        self.pushed_at |= {update.site: now for update in updates if now - update.as_of < BOUND_S}
-        for update in self._intake.index.date(updates) if self._only_site is None else updates:
+        assert self._clock is not None
+        index, pushed_at = self._intake.index, self.pushed_at
+        pushed_at |= {update.site: now for update in updates if now - update.as_of < BOUND_S}
+        others = index.advance(updates)
+        if self._only_site is not None and updates and not others:
+            self._intake.collect(self._only_site)
+        for quiet in push.quiet if self._only_site is None else ():
+            quiet.as_of = min(self._clock.no_later_than(quiet.as_of), now)
+            if now - quiet.as_of < BOUND_S:
+                pushed_at.update(dict.fromkeys(quiet.sites, now))
+            others += (u for u in index.date(quiet) if u.site in self._intake.lateness.live_sites)
+        for update in others:
             self._take(update)
 
     async def _subscribe(self) -> None:
         intake, asked_at = self._intake, self._now()
         if self._only_site is None:
             lacking = intake.lateness.lacking(LAGGING_S)
-            request = Subscribe(intake.run, lacking)
+            request = Subscribe(intake.run, lacking, takes_quiet=True)
         else:
             due_at = intake.beat_at - MARGIN_S - min(self._shortest_trip_s, ROUND_S / 2)
             request = Subscribe(intake.run, [], (due_at - asked_at) % ROUND_S)

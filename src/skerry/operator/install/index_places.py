@@ -4,7 +4,7 @@ Every copy takes every change in the fleet, so a site's share of the cost stays 
 copies stop multiplying. How far a listing travels depends on the fleet's extent and not its size,
 so a fixed number, well placed, are as near in a large fleet as in a smaller one.
 
-A large fleet has as many copies, but each is split by project among three regions.
+Up to 0.8.0, a large fleet's index was split by project. Its later regions are given parts too.
 """
 
 import math
@@ -15,12 +15,6 @@ from msgspec.structs import replace
 from skerry.net.topology import INDEX_PARTS, Group
 
 INDEX_REGIONS = 15
-# Past so many sites, new regions get an index until each part can have that number of them.
-MOST_SITES_UNSPLIT = 500
-# It is split only once each part can have this many, as a listing must still find one nearby.
-FEWEST_REGIONS_A_PART = 8
-# More sites' changes than this would overfill the longest links, at the peak and with 1% loss.
-SITES_PER_INDEX_REGION = 70
 # A region that is farther than this from every copy gets one all the same.
 FAR_MS = 60.0
 
@@ -28,13 +22,12 @@ Position = Sequence[float]
 
 
 def choose_index_regions(
-    kept_at: list[Position], new: Mapping[str, Position], sites: int
+    kept_at: list[Position], new: Mapping[str, Position], is_split: bool = False
 ) -> list[str]:
     """One at a time, the region that most shortens the new regions' ways to their nearest copy."""
     ways = {name: min([math.inf, *(_way(at, k) for k in kept_at)]) for name, at in new.items()}
     chosen: list[str] = []
-    parts = INDEX_PARTS if sites > MOST_SITES_UNSPLIT else 1
-    needed = max(parts * INDEX_REGIONS, sites / SITES_PER_INDEX_REGION) - len(kept_at)
+    needed = INDEX_REGIONS * (INDEX_PARTS if is_split else 1) - len(kept_at)
 
     def total_with(candidate: str) -> float:
         return sum(min(ways[name], _way(at, new[candidate])) for name, at in new.items())
@@ -47,15 +40,13 @@ def choose_index_regions(
     return chosen
 
 
-def with_parts(old: list[Group], new: list[Group], sites: int) -> list[Group]:
-    """The new regions, each with its part of the index, if the fleet is that large."""
+def with_parts(old: list[Group], new: list[Group]) -> list[Group]:
+    """The new regions, each with its part of the index, if the fleet has parts."""
     parts = dict(pair for region in old for pair in region.index_parts)
     keepers = [g for g in old + new if not g.retired and any(m.keeps_index for m in g.members)]
-    is_large = sites > MOST_SITES_UNSPLIT and len(keepers) >= INDEX_PARTS * FEWEST_REGIONS_A_PART
-    if not (parts or is_large):
+    if not parts:
         return new
-    if parts:
-        parts = {region.name: region.number % INDEX_PARTS for region in old} | parts
+    parts = {region.name: region.number % INDEX_PARTS for region in old} | parts
     dealt, older = _deal(keepers, parts).items(), {region.name for region in old}
     return [
         replace(region, index_parts=tuple(p for p in dealt if p[0] in {*older, region.name}))

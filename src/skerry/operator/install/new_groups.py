@@ -94,7 +94,7 @@ def plan_additions(
             added.append(
                 Group(region, "region", numbers["region"], region, members, not groups, centre)
             )
-    added = _with_indexes(groups, added, len(site_names))
+    added = _with_indexes(groups, added)
     for number, site in zip(_site_numbers(numbers["site"], networks), new_sites, strict=False):
         sizes = HUB_SIZES if site.parent else GROUP_SIZES
         members = _members(site.name, nodes[site.name], sizes, is_region=False)
@@ -192,20 +192,21 @@ def _members(
     )
 
 
-def _with_indexes(groups: list[Group], regions: list[Group], sites: int) -> list[Group]:
+def _with_indexes(groups: list[Group], regions: list[Group]) -> list[Group]:
     """A new region that names no index node may be chosen to keep the index on its last nodes."""
     keepers = [
         g for g in groups + regions if not g.retired and any(m.keeps_index for m in g.members)
     ]
     others = {region.name: region.position for region in regions if region not in keepers}
-    chosen = choose_index_regions([keeper.position for keeper in keepers], others, sites)
+    is_split = any(group.index_parts for group in groups)
+    chosen = choose_index_regions([keeper.position for keeper in keepers], others, is_split)
 
     def with_index(region: Group) -> Group:
         last = (replace(member, keeps_index=True) for member in region.members[-INDEX_NODES:])
         return replace(region, members=(*region.members[:-INDEX_NODES], *last))
 
     regions = [with_index(region) if region.name in chosen else region for region in regions]
-    return with_parts([group for group in groups if group.kind == "region"], regions, sites)
+    return with_parts([group for group in groups if group.kind == "region"], regions)
 
 
 def most_central(sites: list[Site]) -> Site:
