@@ -155,7 +155,8 @@ class Peak:
         ticket.set(Ticket(query.project_id, False, endpoint.runtime.clock.monotonic()))
         page = await endpoint.program.page(ADMIN, query, DETAILED)
         self.times["age"].append(page.freshness.age_ms / 1000)
-        self.counts["pages", "naming a sound site"] += len(page.freshness.unavailable_sites) > 1
+        is_wrong = len(page.freshness.unavailable_sites) > len(self.cut)
+        self.counts["pages", "naming a sound site"] += is_wrong
         return page
 
     async def _poll(self, endpoint, query):
@@ -183,6 +184,13 @@ class Peak:
         index.kill()
         self.world.after(after_s, lambda: index.start().run_on(self.meter))
 
+    def cut_a_tenth(self):
+        far = sorted(self.stores.keys() - self.readers - self.cut)
+        self.cut.update(more := self.load.chance.sample(far, len(self.stores) // 10))
+        self.report("a cut", 2 * PERIOD_S)
+        self.cut.difference_update(more)
+        self.report("its heal")
+
     def report(self, label, for_s=PERIOD_S):
         self.counts.clear()
         self.times.clear()
@@ -204,7 +212,7 @@ def main():
     parser.add_argument("--rows", type=float, default=1, help="as a share of the stated servers")
     parser.add_argument("--calls", type=float, default=1, help="as a share of the stated peak")
     parser.add_argument("--periods", type=int, default=2, help=f"of {PERIOD_S} s with no fault")
-    parser.add_argument("--faults", action="store_true", help="stall a node, and restart another")
+    parser.add_argument("--faults", action="store_true", help="stall, restart, and cut sites")
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     # One collector would walk the heaps of all the processes at once.
@@ -217,6 +225,7 @@ def main():
         peak.report("a stall")
         peak.restart(peak.indexes[1], 3)
         peak.report("a restart")
+        peak.cut_a_tenth()
     for _ in range(options.periods):
         peak.report("no fault")
     stop_sampling()

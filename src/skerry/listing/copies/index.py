@@ -63,6 +63,8 @@ class Index:
         self._burying: set[int] = set()
         # For a poll from any later time, no grave is missing.
         self.stirred_at = -math.inf
+        # The same for one project's polls, or with EVERY_PROJECT for those of any.
+        self._lost_at: dict[bytes, float] = {}
         # Rises whenever any row changes.
         self.changes = 0
         # With the project and the site of each server that is new to it.
@@ -89,8 +91,13 @@ class Index:
         held = self.version(*key)
         return held.is_behind(other) if held else key[1] == EVERY_PROJECT
 
+    def lost_at(self, project: bytes) -> float:
+        """For a poll of that project from any later time, no grave is missing."""
+        times = (self._lost_at.get(each, -math.inf) for each in (project, EVERY_PROJECT))
+        return max(times) if project else self.stirred_at
+
     def date(self, quiet: Quiet) -> list[Update]:
-        """Gives those copies a later time, in loops of C. Returns a watermark for any that differ."""
+        """Gives those copies a later time. Returns a watermark for each that differs."""
         sites, as_of = quiet.sites, quiet.as_of
         copies = list(filter(None, map(self.copies.get, sites)))
         if (
@@ -162,7 +169,7 @@ class Index:
         if copy.lacks_graves_for(update, was.revision) or not self.install(copy, update):
             return Fit.GAP
         if held is None:
-            self.stirred_at = now
+            self.stirred_at = self._lost_at[EVERY_PROJECT] = now
             if update.arrivals:
                 copy.arrivals = Arrivals.from_ages(update.arrivals, now)
         version.as_of = update.as_of
@@ -191,7 +198,8 @@ class Index:
         if reached < forgotten:
             copy.arrivals.note(now, reached)
             copy.lose(update.project, forgotten)
-            self.stirred_at, copy.unseen = now, Unseen(forgotten, was.as_of, now)
+            self.stirred_at = self._lost_at[update.project] = now
+            copy.unseen = Unseen(forgotten, was.as_of, now)
         if rows or gone:
             first = int.from_bytes(rows[0][REVISION]) if rows else reached + 1
             last = int.from_bytes(next(reversed(copy.rows.values()), b"")[REVISION])
@@ -283,8 +291,8 @@ class Index:
         while self.grave_bytes > MAX_GRAVE_BYTES and burials:
             at, site = heappop(burials)
             if (copy := self.copies.get(site)) and (first_at := _first_buried_at(copy)) <= at:
-                # With the next hundredth of their time, as each site's turn has a cost of its own.
-                until = first_at + (self._now() - first_at) / 100 if first_at > -math.inf else at
+                # With the next sixteenth of their time, as each site's turn has a cost of its own.
+                until = first_at + (self._now() - first_at) / 16 if first_at > -math.inf else at
                 until = math.nextafter(until, math.inf)
                 first = next(iter(copy.graves.values()))[0]
                 self._drop_graves(copy, max(copy.arrivals.floor(until, copy.last_buried), first))
@@ -311,14 +319,14 @@ class Index:
 
     def _lose(self, copy: SiteCopy, row: Row, heard_at: float) -> None:
         revision = int.from_bytes(row[REVISION])
-        copy.lose(self.graves.change(row[:ID_BYTES], row, None), revision)
+        copy.lose(project := self.graves.change(row[:ID_BYTES], row, None), revision)
+        self._lost_at[project] = max(heard_at, self._lost_at.get(project, heard_at))
         if revision > copy.unseen.revision:
             copy.unseen = Unseen(revision, heard_at=max(heard_at, copy.unseen.heard_at))
 
     def _forget_graves(self, copy: SiteCopy) -> None:
         for server_id in (*copy.graves, *self._relics.ids_at(copy.number)):
             self._unbury(copy, server_id)
-        self.stirred_at = self._now()
 
     def _unbury(self, copy: SiteCopy, server_id: bytes) -> None:
         if server_id in copy.graves:

@@ -154,7 +154,7 @@ class Poll:
     def losses(self, project: bytes, sites: dict[int, str]) -> Revisions:
         """The sites of which some deletion may be missing, each with the latest such."""
         (since, left_out), copies = self.debt, self._index.copies
-        doubted = copies if left_out is None or since <= self._index.stirred_at else left_out
+        doubted = copies if left_out is None or since <= self._index.lost_at(project) else left_out
 
         def has_lost(site: int) -> bool:
             return site in copies and last_loss(copies[site], project) > 0
