@@ -5,7 +5,6 @@ from collections import Counter
 from types import SimpleNamespace
 
 import pytest
-from skerry.listing.polling.untold import Marks
 
 from skerry.listing import rows
 from skerry.listing.copies.index import Index
@@ -37,7 +36,7 @@ class Stream:
         self.source.hold(self.copy, self.now)
         self.index.apply(self.copy.whole())
         self.transfers = Transfers(rpc, self.source, self.codec, RUN)
-        intake = Intake(rpc, self.index, self.codec, SimpleNamespace(run=RUN, marks=Marks(clock)))
+        intake = Intake(rpc, self.index, self.codec, SimpleNamespace(run=RUN))
         intake.lateness.live_sites = {1: "site-001"}
         self.upstream = Upstream(intake, "publisher")
 
