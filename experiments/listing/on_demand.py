@@ -40,9 +40,9 @@ class OwnRegion(Collection):
 
 
 class DemandListing(RegionListing):
-    def __init__(self, homes, tokens, styles):
+    def __init__(self, homes, tokens, voter, styles):
         with patch("skerry.listing.indexing.region.Collection", OwnRegion):
-            super().__init__(homes, tokens, styles=styles)
+            super().__init__(homes, tokens, voter, styles=styles)
         rpc = homes.rpc
         node = rpc.name.partition("/")[2]
         self.peers = [f"{g.name}/{node}" for g in rpc.topology.regions() if g.name != rpc.group]
