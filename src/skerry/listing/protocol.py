@@ -104,6 +104,8 @@ class Pull(msgspec.Struct, array_like=True):
     stretch: int = 1
     is_current: bool = True
     part: IndexPart = None
+    # To an index node: more sites, each with its `since`, to send along as far as there is room.
+    others: dict[int, int | None] = {}
 
 
 class Part(msgspec.Struct, array_like=True):
@@ -113,6 +115,8 @@ class Part(msgspec.Struct, array_like=True):
     is_last: bool
     # With the first part: where each of the others begins.
     offsets: list[int] = []
+    # Whole updates of some of the pull's other sites.
+    others: bytes = b""
 
 
 class PageRequest(msgspec.Struct, array_like=True):

@@ -5,6 +5,7 @@ The first part says where the others begin, so that they can be fetched over sev
 
 from collections import Counter
 from dataclasses import dataclass, field
+from itertools import islice
 
 from msgspec.structs import replace
 
@@ -24,6 +25,9 @@ PART_BYTES = 32 << 10
 # Before compression, which takes a few milliseconds for this much.
 MAX_PLAIN_BYTES = 2 << 20
 MAX_TRANSFERS = 512
+MAX_OTHERS = 64
+# Of rows, to guess how many of a pull's other sites fit.
+USUAL_SHRINKING, LEAST_ROW_BYTES = 4, 300
 
 
 @dataclass(slots=True)
@@ -61,7 +65,9 @@ class Transfers:
             if same in self._short:
                 return self._short[same]
             transfer, part = self._begin(copy, pull)
-            if part.is_last and not transfer.update.is_whole:
+            if part.is_last and pull.others:
+                part.others = self._others(pull, PART_BYTES - len(part.update))
+            elif part.is_last and not transfer.update.is_whole:
                 self._short[same] = part
         elif (
             (held := self._open.get(key))
@@ -77,13 +83,33 @@ class Transfers:
             transfer.asked_at, self._open[key] = self._now(), transfer
             if len(self._open) > MAX_TRANSFERS:
                 del self._open[next(iter(self._open))]
-        self._rpc.runtime.counts["listing_pulled_bytes"] += len(part.update)
+        self._rpc.runtime.counts["listing_pulled_bytes"] += len(part.update) + len(part.others)
         return part
 
     def expire(self) -> None:
         self._short.clear()
         for key in [k for k, t in self._open.items() if self._now() - t.asked_at > LEASE_S]:
             del self._open[key]
+
+    def _others(self, pull: Pull, room_bytes: int) -> bytes:
+        """Thousands of small sites would otherwise take a round trip each."""
+        updates, plain_bytes = [], USUAL_SHRINKING * room_bytes
+        for site, since in islice(pull.others.items(), MAX_OTHERS):
+            if (copy := self._index.copies.get(site)) is None or copy.late:
+                continue
+            if since is not None and 0 <= since <= copy.revision:
+                update = copy.narrowed(copy.since(since), pull.part)
+            elif (len(copy.rows) + len(copy.graves)) * LEAST_ROW_BYTES < plain_bytes:
+                update = copy.narrowed(copy.whole(), pull.part)
+                update.arrivals = copy.arrivals.to_ages(self._now())
+            else:
+                continue
+            if (plain_bytes := plain_bytes - update.size_bytes()) < 0:
+                break
+            updates.append(update)
+        while len(packed := self._codec.pack_updates(updates)) > 2 * room_bytes and updates:
+            del updates[len(updates) // 2 :]
+        return packed
 
     def _begin(self, copy: SiteCopy, pull: Pull) -> tuple[_Transfer, Part]:
         if pull.since is None or not 0 <= pull.since <= copy.late.get(pull.project, copy).revision:

@@ -25,6 +25,7 @@ from skerry.listing.polling.polls import Polls
 from skerry.listing.protocol import PULL, SUBSCRIBE, Codec, Part, Pull, Push, Subscribe, Subscribed
 from skerry.listing.rounds import BOUND_S, LEASE_S, MARGIN_S, ROUND_S, SILENT_S
 from skerry.listing.streams.publisher import Publisher
+from skerry.listing.streams.transfers import MAX_OTHERS
 from skerry.net.rpc import Rpc
 from skerry.runtime.errors import Invalid, SkerryError, Unavailable
 
@@ -308,6 +309,8 @@ class Upstream:
                 lambda: self._parts_asked[kind] < PARTS_A_LINK * rpc.bulk_links(publisher)
             )
         self._parts_asked[kind] += 1
+        if not (kind or request.transfer) and len(self._gaps) > MAX_PULLS_PER_PUBLISHER:
+            request = replace(request, others=self._other_gaps())
         asked_at = self._now()
         try:
             part = await rpc.call(publisher, PULL, request, LEASE_S)
@@ -317,7 +320,8 @@ class Upstream:
                 self._part_ended.notify_all()
         self.pulled_at = self._now()
         self._intake.lateness.note_part(publisher)
-        is_slow = self.pulled_at - asked_at > ROUND_S and len(part.update) > SLOW_PART_BYTES
+        size = len(part.update) + len(part.others)
+        is_slow = self.pulled_at - asked_at > ROUND_S and size > SLOW_PART_BYTES
         # Handshakes would only slow a process that is short of time.
         if is_slow and not self._runtime.strain.was_late_lately:
             peers = max(len(self._intake.lateness.compared_at), 1)
@@ -325,7 +329,17 @@ class Upstream:
         updates = self._admit(part.run, self._intake.codec.unpack_updates(part.update))
         if [(each.site, each.project) for each in updates] != [(request.site, request.project)]:
             raise Invalid(f"{publisher} sent a part of something else.")
+        if part.others and request.others:
+            for other in self._admit(part.run, self._intake.codec.unpack_updates(part.others)):
+                self._apply(other)
         return part, updates[0]
+
+    def _other_gaps(self) -> dict[int, int | None]:
+        """Drawn at random, as every peer may be offering the same."""
+        gaps, copies = list(self._gaps.items()), self._intake.index.copies
+        drawn = self._runtime.random.sample(gaps, min(len(gaps), MAX_OTHERS))
+        sites = (key[0] for key, offer in drawn if not key[1] and self._needs(key, offer))
+        return {site: copies[site].revision if site in copies else None for site in sites}
 
 
 class _Overtaken(Exception):
