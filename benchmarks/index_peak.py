@@ -144,7 +144,7 @@ class Peak:
             query = ListQuery(project_id=self.load.projects[tenant], limit=limit)
 
             def record(done):
-                self.counts[kind, type(done.error).__name__ if done.error else "served"] += 1
+                self.counts[kind, f"({done.error})" if done.error else "served"] += 1
                 self.times[kind].append(done.ended_at - done.began_at)
                 if done.error and not isinstance(done.error, SkerryError):
                     raise done.error

@@ -335,8 +335,19 @@ class Collection:
             return True
         return self.lateness.is_owed(followed.site.number)
 
+    def _is_alive(self, peer: Upstream, since: float) -> bool:
+        is_heard = max(peer.heard_at, self._awake_since) > since
+        return is_heard and not self._rpc.is_down(peer.publisher)
+
     def _must_stand_in(self, followed: FollowedSite, now: float, slack_s: float) -> bool:
         number = followed.site.number
+        # Every node asks this of every silent site.
+        if (
+            followed.is_far
+            and not followed.upstreams
+            and self._is_alive(followed.earlier[0], now - BOUND_S)
+        ):
+            return False
         if any(
             now - peer.pushed_at.get(number, -math.inf) <= SILENT_S for peer in followed.earlier
         ):
@@ -345,11 +356,7 @@ class Collection:
             return True
         # A slow link can hold pushes back for seconds, and a far collector would only load it more.
         silent_since = now - slack_s - (BOUND_S if followed.is_far else SILENT_S)
-        alive = sum(
-            max(peer.heard_at, self._awake_since) > silent_since
-            and not self._rpc.is_down(peer.publisher)
-            for peer in followed.earlier
-        )
+        alive = sum(self._is_alive(peer, silent_since) for peer in followed.earlier)
         if followed.is_far:
             # To a node that is cut off every peer is dead, and it must not dial the whole fleet.
             return not alive and now - self.lateness.cut_off_at(SILENT_S) > SILENT_S

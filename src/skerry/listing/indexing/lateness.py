@@ -105,9 +105,10 @@ class Lateness:
         return member.site if member else ""
 
     def lacking(self, age_s: float = BOUND_S) -> list[int]:
-        """The sites that this node has no copy of, or only an older one."""
-        sites = (*self._index.watermarks.older_than(self._now() - age_s), *self.unheld())
-        return sorted(filter(self.served_sites.__contains__, sites))
+        """The sites of which it has no copy, and then those with an older one, oldest first."""
+        unheld = filter(self.served_sites.__contains__, self.unheld())
+        old = self._index.watermarks.older_than(self._now() - age_s)
+        return [*unheld, *filter(self.served_sites.__contains__, old)]
 
     def unheld(self) -> list[int]:
         """The sites that this node has no copy of, even if they have yet to serve."""
@@ -168,7 +169,7 @@ class Lateness:
         oldest = self._now() - UNKNOWN_AGE_S
         return [
             site
-            for site in self.lacking(DOUBTED_S)
+            for site in self.lacking(max(DOUBTED_S, self._now() - back_at - ROUND_S))
             if oldest < held.get(site, oldest) < back_at > self.confirmed_at.get(site, -math.inf)
         ]
 
@@ -244,7 +245,7 @@ class Lateness:
     def must_compare_since(self, age_s: float = LAGGING_S) -> float:
         """A comparison that was sent after this time covered every copy of that age."""
         held = self._index.watermarks
-        lagged = [held[n] + LAGGING_S if n in held else -math.inf for n in self.lacking(age_s)]
+        lagged = [held.get(n, -math.inf) + LAGGING_S for n in self.lacking(age_s)[-1:]]
         return max(*lagged, self._started_at, self._back_at[BOUND_S]) if lagged else -math.inf
 
     def state(self, project: bytes | None, asking_site: str) -> State:

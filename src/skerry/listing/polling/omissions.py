@@ -24,7 +24,7 @@ from typing import NamedTuple
 
 from skerry.listing.polling.arrivals import Arrivals, Revisions, SentArrivals
 from skerry.listing.polling.polls import DOUBT_S
-from skerry.listing.polling.voters import VOTE, Ballot, Canvass, Electorate, Voter, lowest
+from skerry.listing.polling.voters import VOTE, Ballot, Canvass, Electorate, Voter, lowest, without
 from skerry.listing.rounds import BOUND_S, DOUBTED_S, MARGIN_S, ROUND_S, SILENT_S
 from skerry.listing.routes import index_members, index_nodes
 from skerry.mapper.ages import MAX_DRIFT
@@ -104,7 +104,8 @@ class Omissions:
         self._follow_map()
         self._learn()
         is_new = any(at < self._lacking.get(site, math.inf) for site, at in lacking.items())
-        self._lacking, now = lacking, self._now()
+        # The same object makes the votes quick to count.
+        self._lacking, now = self._lacking if lacking == self._lacking else lacking, self._now()
         is_busy = lacking or now < max(self._polled_at + BUSY_FOR_S, self._began_at + BOUND_S)
         every_s = BUSY_EVERY_S if is_busy or not self._voter.is_upgraded() else IDLE_EVERY_S
         if is_new or now >= self._asked_at + every_s:
@@ -208,7 +209,7 @@ class Omissions:
 
     def _take(self, name: str, asked: Canvass, ballot: Ballot, asked_at: float) -> None:
         now, lacking = self._now(), asked.lacking
-        self._count_on(name, {n: lacking[n] for n in lacking.keys() - ballot.denied}, asked_at)
+        self._count_on(name, without(lacking, ballot.denied), asked_at)
         report = _Report(
             now - _early(ballot.whole_s) + _late(LAPSE_S),
             asked_at + NOTICE_S,
@@ -335,7 +336,7 @@ def _joined(votes: Iterable[Revisions]) -> Revisions:
 
 def _agreed(votes: Sequence[Revisions], count: int) -> Revisions:
     """The sites that so many have voted for, each with the lowest revision that they all allow."""
-    if all(each == votes[0] for each in votes):
+    if all(each is votes[0] or each == votes[0] for each in votes):
         return votes[0] if len(votes) >= count else {}
     by_site = defaultdict[int, list[int]](list)
     for each in votes:

@@ -9,7 +9,7 @@ which sites any poll may have left out since then, and from which revision (see 
 """
 
 import math
-from collections.abc import Callable, Container, Iterable
+from collections.abc import Callable, Collection, Container
 from functools import cached_property
 from typing import NamedTuple
 
@@ -125,10 +125,15 @@ def why_incomplete(copy: SiteCopy, project: bytes, floors: Floors, site_name: st
 class Poll:
     """Where one poll begins in each of an index's copies."""
 
-    def __init__(self, index: Index, now: float, debt: Debt, named: Iterable[int]) -> None:
+    def __init__(self, index: Index, now: float, debt: Debt, named: Collection[int]) -> None:
         """Those `named` are sure to be named again, so their rows would only be UNKNOWN again."""
         self._index, self._is_future, self.debt = index, debt.since > now, debt
         self._named = set(named)
+        if debt.left_out and named:
+            # Nothing more has come of most of those.
+            copies, owed = index.copies, debt.left_out
+            same = [n for n in named if n in copies and owed.get(n, -1) >= copies[n].revision]
+            self.debt = Debt(debt.since, {n: owed[n] for n in owed.keys() - same})
 
     def floors(self, site: int) -> Floors:
         """A site that was left out is listed whole once it is back, so no row stays UNKNOWN."""

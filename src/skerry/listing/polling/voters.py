@@ -86,9 +86,13 @@ class _Spell:
 
 
 def lowest(one: Revisions, other: Revisions) -> Revisions:
-    if not one or other.items() <= one.items():
+    if not one or one is other or other.items() <= one.items():
         return one or other
     return one | {site: at for site, at in other.items() if at < one.get(site, math.inf)}
+
+
+def without(votes: Revisions, sites: list[int]) -> Revisions:
+    return {site: votes[site] for site in votes.keys() - sites} if sites else votes
 
 
 class Voter:
@@ -133,7 +137,7 @@ class Voter:
         else:
             self._whole_from = min(self._whole_from, now)
         denied = self.denies(lacking) if asked.digests[-1:] == [digest] else list(lacking)
-        self._cast({n: lacking[n] for n in lacking.keys() - denied} if denied else lacking, now)
+        self._cast(without(lacking, denied), now)
         self._ended_at |= dict.fromkeys(asked.digests[:-1], now)
         # Another electorate may have allowed polls then, and the asker would not hear of those.
         others = (at for ended, at in self._ended_at.items() if ended not in asked.digests)
