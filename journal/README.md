@@ -139,9 +139,11 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [Keeping a cut site's rows across a restart of the index](design/listing-archive.md)
 - [Absence at a cut site](design/absence-at-a-cut-site.md). *Partly superseded by the next.*
 - [Kept rows in the store](design/kept-rows-in-the-store.md)
-- [Polls without witnesses](design/polls-without-witnesses.md)
+- [Polls without witnesses](design/polls-without-witnesses.md). *Superseded by the next.*
+- [A poll leaves a site out by the votes of most](design/votes-for-polls.md)
 - [A node's cost in a larger fleet](design/flat-costs.md)
-- [A large fleet's index is split by project](design/split-index.md)
+- [A large fleet's index is split by project](design/split-index.md). *Superseded by the next.*
+- [Whole copies, made cheap](design/whole-copies.md)
 - [Where an index node's core goes at the peak](design/index-at-the-peak.md)
 - [Polls from the index](design/polls-from-the-index.md)
 - [Polling for changes](design/polling-for-changes.md). *Superseded by [polls from the index](design/polls-from-the-index.md).*

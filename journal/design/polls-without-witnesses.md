@@ -1,5 +1,7 @@
 # Polls without witnesses
 
+*Superseded by [votes](votes-for-polls.md).*
+
 **Decision.** An index node gives the others notice of a lagging site in the background, and a poll makes no call of its own. A node that misses a notice is marked
 at most sites. The witnesses in the first three regions are gone. At 30 simulated sites a poll's median and p99 fell from 104 and 203 ms to 26 and 37
 (`python -m experiments.listing.page_wire --sites 30 --polls --seed 91`, one run each). Polls stay short with four of five regions dead.

@@ -1,5 +1,7 @@
 # A large fleet's index is split by project
 
+*Superseded by [whole copies](whole-copies.md). A fleet that was split stays so.*
+
 **Decision.** Past 500 sites, the index is split into three parts by a hash of the project. Each part is a whole listing system, with its own regions, collectors, peers and notices.
 
 **Result.** With a million servers, an index node's rows, work, messages and bytes are within their targets at 1,000 and 5,000 sites. Region nodes' links were over their target, and the split

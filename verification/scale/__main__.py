@@ -36,11 +36,11 @@ UNCHECKED = "CPU ms a second"
 # The costs that miss their target, each with the multiples of the smallest fleet's that it must not
 # pass meanwhile, in the larger fleets that are measured.
 NOT_MET_YET: dict[Cost, tuple[float, ...]] = {
-    (INDEX, "lines for a changed group"): (1.35, 2),
-    (INDEX, "links"): (2.4, 5.6),
-    (INDEX, "WAN messages a second"): (1.25, 2.5),
-    # It pushes to each part of a split index.
-    (SITE, "WAN messages a second"): (1.35, 2),
+    # There are 30 whole copies at any size, so each has more sites to serve, and every server.
+    (INDEX, "lines run a second"): (1.6, 2.5),
+    (INDEX, "links"): (2, 7.5),
+    (INDEX, "rows held"): (2.6, 2.6),
+    (INDEX, "WAN messages a second"): (1.3, 2.3),
     # A region's row and column of the directory's grid grow with the root of the fleet.
     (RELAY, "lines run a second"): (1.25, 4.5),
     (RELAY, "WAN bytes a second"): (1.25, 2.7),
@@ -52,9 +52,7 @@ NOT_MET_YET: dict[Cost, tuple[float, ...]] = {
 }
 # These meet their targets on some seeds, so one run cannot show that they have stopped missing.
 SOMETIMES_MET = {
-    (INDEX, "lines for a changed group"),
-    (INDEX, "WAN messages a second"),
-    (SITE, "WAN messages a second"),
+    (RELAY, "WAN bytes a second"),
     (SITE, "messages a second as all regions stall for 4 s"),
 }
 
