@@ -21,7 +21,7 @@ and a node that missed one was marked by a write at over 500 sites, and was then
 
 Only silent sites need any agreement. A poll that names no site has all that was committed 5 s before, so whatever it lacks arrives everywhere after the next poll's time.
 
-A vote counts only once it is 1.6 s old, so a reader that has heard most voters within 1.6 s need not ask. Index nodes ask every 0.8 s, or every 5 s if no site lags and nobody has polled for five minutes.
+A vote counts only once it is 1.6 s old, so a reader that has heard most voters within 1.6 s need not ask. Index nodes ask every 0.8 s, or every 30 s if no site lags and nobody has polled for five minutes.
 That is about 135 messages a second at an index node that is also a voter.
 
 The voters are all the nodes of the first nine regions with an index, since a rolling restart takes one node of every group at once. Index nodes alone would lose half of their votes to that.

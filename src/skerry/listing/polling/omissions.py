@@ -35,7 +35,7 @@ from skerry.runtime.errors import SkerryError, Unavailable
 # A vote counts from when it is the first of these old, until it is the second.
 NOTICE_S, LAPSE_S = 1.6, 4.6
 # Between two canvasses, while polls come or a site lags, and otherwise.
-BUSY_EVERY_S, IDLE_EVERY_S = 2 * ROUND_S - MARGIN_S, BOUND_S
+BUSY_EVERY_S, IDLE_EVERY_S = 2 * ROUND_S - MARGIN_S, 6 * BOUND_S
 BUSY_FOR_S = 300.0
 # A site's history then has about 128 marks at most, and the largest fleet's fit in one message.
 COARSENESS = 8
