@@ -180,3 +180,23 @@ No amount of calls now adds a link, new work passes one door, and 700 of the sit
 3. Does a tenth of the sites' cut, a lost region or a dead index node start a storm?
 
 About 44 machines of 8 cores hold the fleet, as hubs have fewer processes, and eight the load.
+
+## 1,000 sites with hubs: 9da40665
+
+This is one run of the stated peak with a giant at 9% spare, on seed 9404, timed for 120 s and followed by 180 s of faults. It had 300 large sites, 700 hubs, 450,000 VMs and 6,700 projects,
+and still the old index. **The cluster was too small.** The fleet's 44 machines were 64% busy at the median, and their hosts took 9% more, or 63% at the worst. No answer was wrong.
+
+| | The first run at 1,000 | This one |
+|---|---|---|
+| Seconds until half of the machines had started; 90%; the last | 46; 46; 49 | 35; 36; 37 |
+| Cores when empty, without the index | 23, with no lists read | 19, while lists were read |
+| Links, and dials a second, through the fill | 610,000; 8,500 | 62,000; about 150 |
+| A launch's p50; p99, ms | 21; 1,451 | 18; **14,328** |
+| The p99 in each tenth of the run | | 720; 854; 812; 2,807; 16,815; then over 19,000 |
+| Each site's own p99: at half; at 90%; the last | 260; 1,394; 23,861 | 324; 1,620; 52,575 |
+| Launches that failed, % | 0.03 | 1.3 |
+| Cores at the peak: site nodes; index nodes; other region nodes; agents | 121; 44; 13; 6 | 96; 33; 10; 5 |
+
+1. **Launches no longer add links.** Dials rose only later, to 3,000 a second, as some machines starved.
+2. **Five sites had nine tenths of the slowest launches,** which spent 7 s connecting and 17 s outside the handler. So the door does not yet keep a starved machine's answers quick. One busy node spent 15% of its time in other nodes' handshakes.
+3. **The faults fell on a fleet that was already failing,** so they show little. The cut of a tenth of the sites brought 7,500 dials a second, which had ended a minute later. The lost region and the dead index node brought none.
