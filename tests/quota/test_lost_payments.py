@@ -12,6 +12,13 @@ from tests.quota.test_repair import retire
 IDLE, OTHER = "site-004", "site-009"
 
 
+@pytest.fixture(autouse=True, params=["small fleet", "large fleet"])
+def _fleet_size(request, monkeypatch):
+    """In a large one, no census asks every site."""
+    if request.param == "large fleet":
+        monkeypatch.setattr("skerry.quota.census.MOST_ASKED", 0)
+
+
 def era_of(tenant):
     ledgers = tenant.fleet.leader(ledger_of(tenant)).program.homes.local
     return ledgers.get(Ledger, tenant.project_id).era
