@@ -204,7 +204,7 @@ class Census:
         gap_s = max(least_gap_s, GAP_S_PER_SITE * len(awaited), (self._patience_s - PATIENCE_S) / 2)
         # A centre that is behind would take every holder for silent, and ask them all again.
         lag_s = STRETCH * picture.lag_s()
-        gap_s += (picture.lag_s() if depots else lag_s) + 2 * self._pace.lag_s(now)
+        gap_s += (picture.lag_s() if depots else lag_s) + self._pace.lag_s(now)
         self._number += 1
         tickets = {site: asker.ticket for site, asker in self._askers.items() if asker.wants}
         tickets |= {site: max(t, tickets.get(site, 0)) for site, t in self._uncounted.items()}

@@ -4,7 +4,7 @@ import math
 from dataclasses import dataclass
 
 # So much of another's lag is forgotten each second.
-MOST_LAG_S, FADES = 1.0, 0.1
+MOST_LAG_S, FADES = 0.5, 0.2
 
 
 @dataclass(slots=True)

@@ -32,7 +32,7 @@ from skerry.quota.notes import (
     Verdict,
     are_totals,
 )
-from skerry.quota.picture import MOST_SPARE, ONE_OF_EACH
+from skerry.quota.picture import MOST_SPARE
 from skerry.quota.pools import buying, supplying
 from skerry.quota.pools.depot import Relayed
 from skerry.quota.rights import last_restore
@@ -385,9 +385,7 @@ class Turn(Hand):
         """Returns what must be asked of the centre as well."""
         site, habits, need = self.site, self.memory.habits, ask.need
         if depots := self.depots:
-            pool = self.memory.depot.usual_pool if self.memory.depot else NOTHING
-            pool = pool if pool.covers(ONE_OF_EACH) else MOST_SPARE
-            habits.holders = [(depot, pool) for depot in depots if depot != site.name]
+            habits.holders = [(depot, MOST_SPARE) for depot in depots if depot != site.name]
         else:
             habits.look_up_holders(site, self.project_id, self.step.now)
         if not habits.holders:

@@ -2,7 +2,6 @@
 
 import math
 from dataclasses import dataclass, field
-from itertools import islice
 
 from skerry.models.quota import NOTHING, Rights
 from skerry.models.size import Size
@@ -19,8 +18,9 @@ IN_TOUCH_S = 1.0
 # For so long after a count, rights are scarce and the next count will find its waiting launches.
 # So a depot pauses between asks, or every launch would be the centre's work again.
 SCARCE_S, PAUSE_S = 2.0, 0.25
-# A burst may need many small pools, which the depot gathers.
-DEPOTS_KNOWN, DEPOTS_KNOWN_TO_A_DEPOT, LOOK_AGAIN_S = 4, 17, 1.0
+# One large burst may take a count or two, and a project at its limit takes more in a row.
+FULL_AFTER_COUNTS = 3
+DEPOTS_KNOWN, LOOK_AGAIN_S = 4, 1.0
 
 
 @dataclass(slots=True)
@@ -37,6 +37,7 @@ class Customer:
     """Till then the project is taken to be at its limit, so other depots have nothing to give."""
     quiet_until: float = -math.inf
     """It asks for nothing before then."""
+    _counts: int = 0
     _counted_at: float = -math.inf
     _depots: list[str] = field(default_factory=list)
     _looked_at: float = -math.inf
@@ -46,12 +47,10 @@ class Customer:
         atlas = site.atlas.pools
         if now > self._looked_at + LOOK_AGAIN_S and atlas.serves(site.name):
             own = atlas.region_of(site.name)
-            depot = atlas.depot_of(own, project_id)
-            known = DEPOTS_KNOWN_TO_A_DEPOT if depot == site.name else DEPOTS_KNOWN
-            near = (region for region in atlas.regions_near(own) if region != own)
-            others = [atlas.depot_of(r, project_id) for r in islice(near, known + DEPOTS_KNOWN)]
-            others.sort(key=lambda other: atlas.round_trip_ms(site.name, other))
-            depots = [depot, *others][:known]
+            near = [region for region in atlas.regions_near(own) if region != own]
+            others = [atlas.depot_of(region, project_id) for region in near[: 2 * DEPOTS_KNOWN]]
+            others.sort(key=lambda depot: atlas.round_trip_ms(site.name, depot))
+            depots = [atlas.depot_of(own, project_id), *others][:DEPOTS_KNOWN]
             if depots[:1] != self._depots[:1]:
                 self.in_touch_until = -math.inf
             self._depots, self._looked_at = depots, now
@@ -61,7 +60,8 @@ class Customer:
         self.incarnation, self.in_touch_until = incarnation, now + IN_TOUCH_S
 
     def note_count(self, now: float) -> None:
-        if now < self._counted_at + SCARCE_S:
+        self._counts = 1 + self._counts * (now < self._counted_at + SCARCE_S)
+        if self._counts >= FULL_AFTER_COUNTS:
             self.full_until = now + SCARCE_S
         self._counted_at = now
 

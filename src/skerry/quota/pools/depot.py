@@ -48,8 +48,6 @@ class Depot:
         self.customers: dict[str, _Account] = {}
         self.demand, self.used, self.stocked, self.notes = 0.0, NOTHING, NOTHING, 0
         self._roots = 0.0
-        # Its level before any burst drained it. It takes the other depots to have as much.
-        self.usual_pool = NOTHING
         self._level, self._levelled_at = NOTHING, -math.inf
         self._reviewed, self._reviewed_at = NOTHING, now
         self._relayed: dict[int, Relayed] = {}
@@ -76,7 +74,6 @@ class Depot:
     def review(self, spare: Size, now: float) -> Iterator[tuple[str, Size]]:
         """New stocks, when the pool has halved or doubled. A drained one takes them at once."""
         kept = math.exp((self._levelled_at - now) / LEVEL_MEMORY_S)
-        self.usual_pool = spare + (self.usual_pool - spare).part(kept)
         level = (spare + (self._level - spare).part(kept)).at_most(spare * 4)
         self._level, self._levelled_at = level, now
         is_time = now > self._reviewed_at + REVIEW_EVERY_S and _differ(level, self._reviewed, 2)
