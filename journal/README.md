@@ -76,6 +76,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [An urgent note goes ahead as a sealed datagram](design/quota-datagrams.md)
 - [A site holds rights by demand, and no region holds them all](design/quota-exposure.md)
 - [A busy, wide project keeps its rights in pools](design/quota-pools.md)
+- [A giant over its limit gets 403s, on slow leaders too](design/quota-at-the-limit.md)
 - [A map of idle rights replaces the centre's hints](design/quota-map.md)
 - [A site fetches rights on the calls that come before a launch](design/quota-warnings.md)
 - [The race for a quota, and the slow 403](design/quota-census.md)

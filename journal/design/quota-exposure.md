@@ -47,7 +47,22 @@ On real processes, 3 and 20 of 48 projects could not rebuild next door when thei
 In the event model, 5 of 48 such projects had under half of their spare outside the region after 6 s, and the worst had 31 of 60. Now one has, with 55, and it stays so, since its sites' reports are only rough.
 In one run on real processes, all 48 rebuilt all 60 servers. The modelled p99 of `wide` and `stated` stayed at 107 and 60 ms, on seed 1.
 
+## Exact trades, and pooled projects
+
+In the event model, 24 of 400 such projects stayed short of 60, and the worst had 55. Their centres were wrong about rights that sites had paid each other directly, by less than makes a site report.
+Aiming to keep 60% outside left 26 short, so a margin was the wrong guess. A site now reports, within 2 s, any trade that the centre did not book. None of the 400 is short, and on real processes all 48 projects rebuilt all 60 servers, in one run.
+
+| Modelled on seed 1, for 50 s of a quarter of the load | p99 before; after | Notes a launch before; after |
+|---|---|---|
+| `stated` | 67; 68 | 0.93; 0.96 |
+| `mixed` | 79; 78 | 5.1; 5.4 |
+
+A pooled project's cap covered only the depot's pool, and nothing took an excess away. In the simulator one that churned in a single region could use 58 of its 152 spare cores after losing it.
+A depot now reports its customers' stocks, and the centre moves whatever a region holds over 40% to the nearest depots. The test now gets at least 76. With the other changes of [the giant over its limit](quota-at-the-limit.md),
+the giant's p99 at 9% spare was 46 ms on seed 201, against 48. The cap seldom binds there, since no region holds over a tenth.
+
 ## What is left
 
+- While a census is under way nothing is levelled, so at its limit a project's spare in the other units gathers at its centre.
 - The centre can have a cut site topped up once before it learns of the cut.
 - If the ledger and the centre are lost together, nobody can appoint a centre. With hints, distant sites then rebuilt only 5 to 7 of 30 servers. With [the map](quota-map.md) they rebuild all.

@@ -5,7 +5,7 @@ A depot supplies its region, speaks for its waiting launches, and reads its site
 For any project, a census recalls only twice its need while that much is spare.
 
 **Result.** In the event model at 300 sites, a giant with 9% to spare waits 47 to 48 ms for rights at the p99, on three traces where 0.8.0 has 164, 1,541, and over 1% refused.
-The target is 40, and the estimated limit 16. At its limit it gets no 503, and a 403 takes 1.4 s. **A giant that stays well over its limit still collapses on slow leaders.**
+The target is 40, and the estimated limit 16. At its limit it gets no 503, and a 403 takes 1.4 s. A giant that stayed well over its limit still collapsed on slow leaders, which [a later change](quota-at-the-limit.md) cured.
 
 Figures are modelled waits for rights in ms, unless marked real. Each is one run. Seeds 1 to 3 were for tuning. The load `over` was also tuned on 203, and its seeds 204 and 205 are new.
 
@@ -104,8 +104,8 @@ The simulator has the scenario `pools`. `experiments/quota/collapse` runs among 
 
 ## What is left
 
-1. `over` fails on some seeds, probably where a depot is one of the slow leaders, as it is on 204. A depot's step walks its whole line several times, so a long line makes it slower. Keep the line by size, and let a depot that is behind hand its region to another site.
-2. A depot that is lost takes its pool, about half of its region's spare. A lost region's rebuilding has been measured only for unpooled projects.
-3. The model has not been run at 5,000 sites, nor beside real processes on one trace. The eight kinds' mean with leaders' time is not measured either: `giant.py --beside` can do it.
+1. See [the giant over its limit](quota-at-the-limit.md#what-is-left), which also has the runs at 5,000 sites.
+2. The guarded census stays although it gains nothing at 300 sites. At 5,000 it spares a burst the reading of every site.
+3. The model has not been run beside real processes on one trace.
 4. On 1,000 real sites the giant's wait was 327 ms at the p99 and the others' 151, on machines that were short of CPU. Neither has been traced. The fill also made a storm of dials there. First launches' notes to ledgers, depots and centres are a suspect.
 5. Pooling begins by a count of notes, which suits leaders up to about ten times slower than an idle core. It could go by the measured time of the centre's steps.
