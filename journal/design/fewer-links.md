@@ -93,7 +93,8 @@ It now also counts the links that bursts through far sites open, which must be n
 ## What is left
 
 - In one later run of 1,000 real sites, 700 of them hubs, links stayed near 60,000 and dials near 100 a second through the fill. Machines were then starved of CPU, and dials rose to 3,000 a second, or 7,500 with a tenth of the sites cut.
-  So lateness still makes dials, and a starved node still pays for each handshake that it accepts. Which callers dial was not traced. A carried call that fails shuns its door even if only the target was slow, and that is the suspect.
+  So lateness still makes dials, and a starved node still pays for each handshake that it accepts. A carried call that failed shunned its door even if only the target was at fault, which the simulator confirmed.
+  The far door now marks such an error, and a node goes past a sound door only once in 20 s. That has yet to run on many machines.
 - The median site's node had 42 connections at the end of that run's timing, counting those inside its site, which misses the target of 35. A region's other node had 124, and an index node 367.
 - Faults still add links with no cap but the dial budget: one for each far member that was called in the last 20 s. A door that sheds calls counts as a fault. So does an upgrade from 0.8.0, for as long as it lasts.
 - One busy pair of far sites loads a single door of each region.

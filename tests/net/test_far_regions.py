@@ -6,10 +6,17 @@ from msgspec import Raw
 from skerry.net import mesh
 from skerry.net.channel import IDLE_CLOSE_S, encode
 from skerry.net.dialer import STRAY_IDLE_S
-from skerry.net.routes import BUSY_CALLS, FROM_AFAR, SEND_FAR, STARTING_S, Relayed
+from skerry.net.routes import (
+    BUSY_CALLS,
+    FROM_AFAR,
+    PAST_A_SOUND_DOOR_PER_S,
+    SEND_FAR,
+    STARTING_S,
+    Relayed,
+)
 from skerry.net.rpc import HEDGE_AFTER_S, Rpc, any_node
 from skerry.net.topology import Group, Identity, Member, Topology
-from skerry.runtime.errors import Forbidden, Unavailable
+from skerry.runtime.errors import Forbidden, SkerryError, Unavailable
 from tests.net.test_routes import WHO
 
 # By a site, its region. Each region's door to the other is its first.
@@ -102,6 +109,26 @@ def test_a_link_around_a_lost_door_lasts_only_while_it_is_used(world, nodes):
         assert far_links(nodes) == {("a/1", "b/1")}
     world.run_for(STRAY_IDLE_S)
     assert not far_links(nodes)
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_callers_seldom_dial_a_member_that_its_own_regions_door_cannot_reach(world, nodes, fault):
+    getattr(nodes["b/1"], fault)()
+    world.run_for(10)
+    dialer, dialled, began_at = nodes["a/1"].program._dialer, [], world.now
+    dial = dialer.dial
+    dialer.dial = lambda target: dialled.append(target) or dial(target)
+    while world.now < began_at + 120:
+        with pytest.raises(SkerryError):
+            ask(nodes, "a/1", "b/1")
+        world.run_for(0.2)
+    assert len(dialled) <= 120 * PAST_A_SOUND_DOOR_PER_S + 1
+
+
+def test_a_member_that_only_its_own_region_cannot_reach_is_still_found(world, nodes):
+    world.internet.partition(["s/1", "s/2"], ["b/1"])
+    world.run_for(10)
+    assert ask(nodes, "a/1", "b/1") == "a/1"
 
 
 def test_each_hop_to_a_far_site_keeps_two_links(world, nodes):

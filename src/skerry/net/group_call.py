@@ -18,7 +18,7 @@ from typing import Any, Generic, TypeVar
 
 from skerry.net.channel import DOUBT_S, PATIENCE_S, Call
 from skerry.net.retries import KEPT_FOR_FAULTS, PERMITS_A_CALL
-from skerry.net.routes import THROUGH_DOORS, Routes
+from skerry.net.routes import BEYOND_DOORS, THROUGH_DOORS, Routes
 from skerry.net.slow_members import FULL, may_ask_elsewhere, slow_member_in
 from skerry.runtime import Runtime
 from skerry.runtime.budget import Budget
@@ -55,7 +55,7 @@ class GroupCall(Generic[Reply]):
         self._runtime, self._retries, self._attempt = runtime, retries, attempt
         self._slow, self._members, self._untried = routes.slow, members, list(members)
         self._round_trip_s, self._hedge_after_s = routes.round_trip_s, hedge_after_s
-        self._now = runtime.clock.monotonic
+        self._now, self._past_sound_doors = runtime.clock.monotonic, routes.past_sound_doors
         self._began_at = self._next_at = self._now()
         self.attempts: dict[Call[Reply], float] = {}
         self._running: list[Call[Reply]] = []
@@ -189,6 +189,9 @@ class GroupCall(Generic[Reply]):
         elif isinstance(error, Elsewhere) and error.hint in self._untried:
             self._untried.remove(error.hint)
             self._untried.insert(0, error.hint)
+        elif error.details.pop(BEYOND_DOORS, False):
+            if not isinstance(error, Elsewhere) and self._past_sound_doors.take():
+                self._shun(call, may_try_again=True)
         elif call.name in THROUGH_DOORS or (call.is_carried and not call.is_sent):
             self._shun(call, may_try_again=True)
         if self._begins_another_round():

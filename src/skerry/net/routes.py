@@ -26,6 +26,11 @@ BUSY_CALLS = 8
 BUSY_WITHIN_S = 5.0
 # A process has opened the links that it keeps within this long of its start.
 STARTING_S = 60.0
+# A member that its own region's door cannot reach is most likely cut or starved, and the whole
+# fleet would dial it. Another way may yet work, so a node tries one this often.
+PAST_A_SOUND_DOOR_PER_S = 0.05
+# Among an error's details: it arose beyond both doors.
+BEYOND_DOORS = "beyond_doors"
 # How much further than its region's relay a site may be.
 WITHIN_REGION_S = 0.04
 
@@ -72,6 +77,7 @@ class Routes:
         self._clock, self._strain = runtime.clock, runtime.strain
         self._me, self._topology, self._dialer, self._retries = me, topology, dialer, retries
         self.slow = SlowMembers(runtime)
+        self.past_sound_doors = Budget(self._clock, PAST_A_SOUND_DOOR_PER_S, 1)
         # A node of 0.8.0 takes most regions for near, and refuses what comes through their doors.
         self.may_use_doors: Callable[[], bool] = lambda: True
         self._recent_calls: Counter[str] = Counter()

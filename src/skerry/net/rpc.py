@@ -28,6 +28,7 @@ from skerry.net.link import Network
 from skerry.net.posts import DELIVER_WITHIN_S, NOT_HERE, POST, POST_FOR, Letter, Posts, Undelivered
 from skerry.net.retries import retry_budget
 from skerry.net.routes import (
+    BEYOND_DOORS,
     COME_AROUND,
     DELIVER,
     DELIVER_IN_REGION,
@@ -427,11 +428,15 @@ class Rpc(Server):
             raise self._misplaced(
                 origin, "A region's door may speak only for nodes of that region."
             )
-        if call.target == self.name:
-            return await self._answer(origin, call.method, call.body)
         if self._region_of(call.target) != self.group:
             raise Unavailable(f"{call.target[:100]} is not in {self.group}.")
-        return await self._relay(origin, call)
+        try:
+            if call.target == self.name:
+                return await self._answer(origin, call.method, call.body)
+            return await self._relay(origin, call)
+        except (Unavailable, OutcomeUnknown) as error:
+            error.details[BEYOND_DOORS] = True
+            raise
 
     def _region_of(self, member: str) -> str:
         group = self.topology.find(group_of(member))
