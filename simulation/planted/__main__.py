@@ -16,6 +16,7 @@ from simulation.planted import (
     in_fleet,
     in_guests,
     in_hosts,
+    in_hubs,
     in_listings,
     in_networks,
     in_quota,
@@ -37,6 +38,7 @@ BUGS = {
         *in_guests.BUGS,
         *in_disks.BUGS,
         *in_hosts.BUGS,
+        *in_hubs.BUGS,
         *in_listings.BUGS,
         *in_networks.BUGS,
         *in_quota.BUGS,
@@ -59,6 +61,7 @@ MOST_SEEDS = {
     "disks": 600,
     "hosts": 300,
     "sets": 200,
+    "hubs": 100,
     "room": 200,
 }
 

@@ -2,6 +2,8 @@
 
 import pytest
 
+from simulation.checks.usage import QUERY
+from skerry.compute.site.host_admin import HostAdmin
 from skerry.operator.repair.backups import restore_from_archives
 from skerry.operator.repair.hubs import set_parent
 from skerry.runtime.errors import Unavailable
@@ -117,3 +119,39 @@ def test_a_dead_parent_is_replaced_with_one_command(hub):
     lose_the_disk(hub)
     restore(hub)
     assert hub.name_of(server_id) == "vm"
+
+
+def test_a_bill_does_not_pass_over_what_a_lost_machine_did_alone(hub):
+    hub.fleet.cut(HUB)
+    hub.tenant.wait_for(hub.launch(), "ACTIVE")
+    hub.world.run_for(20)
+    hub.agent.power_off()
+    hub.agent.drive.wipe()
+    lose_the_disk(hub)
+    hub.fleet.heal()
+    restore(hub)
+    hub.world.run_for(30)
+    usage = f"/compute/v2.1/os-simple-tenant-usage?{QUERY}&availability_zone={HUB}"
+    hub.fleet.admin.get(usage).expect(503)
+
+
+def test_the_disk_from_before_a_restore_gives_way_to_it(hub):
+    server_id = hub.launch()
+    hub.fleet.cut(HUB)
+    hub.rename_s(server_id, "alone")
+    image = hub.nodes[0].drive.image()
+    hub.agent.power_off()
+    hub.agent.drive.wipe()
+    lose_the_disk(hub)
+    hub.fleet.heal()
+    hub.agent.start()
+    restore(hub)
+    hub.until_whole()
+    hub.world.run_for(5)
+    operator = hub.fleet.operator
+    admin = HostAdmin(operator.program)
+    operator.run(admin.accept_disk(None, operator.run(admin.find(None, f"{HUB}-host-01")).host))
+    hub.world.run_for(5)
+    hub.rename_s(server_id, "restored")
+    hub.reboot(*hub.nodes, disk=lambda drive: drive.restore(image))
+    assert hub.name_of(server_id) == "restored"

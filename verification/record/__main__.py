@@ -17,12 +17,13 @@ from verification.record.checks.report import report, violations
 from verification.record.doctor.examine import examine
 from verification.record.faults.clocks import CLOCK_PROFILES
 from verification.record.faults.disks import DISK_PROFILES
+from verification.record.faults.hubs import HUB_PROFILES
 from verification.record.faults.profiles import PROFILES
 from verification.record.faults.wan import enter_own_network
 from verification.record.lab import CouldNotRun
 from verification.record.run import Settings, record_run
 
-_PROFILES = PROFILES | DISK_PROFILES | CLOCK_PROFILES
+_PROFILES = PROFILES | DISK_PROFILES | CLOCK_PROFILES | HUB_PROFILES
 _folder_argument = click.argument("folder", type=Path)
 _seed_option = click.option("--seed", type=int, default=lambda: random.randrange(10**6))
 _show_option = click.option("--show", default=3, help="Cases to print of each kind of finding.")

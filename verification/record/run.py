@@ -20,6 +20,7 @@ from verification.record.faults.base import Faults
 from verification.record.faults.clocks import CLOCK_PROFILES, inflict_on_clocks
 from verification.record.faults.disks import DISK_PROFILES, inflict_on_disks, preload
 from verification.record.faults.grey import GREY, inflict_grey
+from verification.record.faults.hubs import HUB_PROFILES, LARGE_SITES, inflict_on_hubs
 from verification.record.faults.profiles import PROFILES, inflict, nemesis
 from verification.record.faults.repairs import remove_strays
 from verification.record.faults.wan import WanLab
@@ -49,7 +50,7 @@ class Settings:
 
     @property
     def kinds(self) -> list[str]:
-        return {**PROFILES, "grey": GREY, **DISK_PROFILES, **CLOCK_PROFILES}.get(
+        return {**PROFILES, "grey": GREY, **DISK_PROFILES, **CLOCK_PROFILES, **HUB_PROFILES}.get(
             self.profile, self.profile.split(",")
         )
 
@@ -58,6 +59,7 @@ async def inflict_all(faults: Faults, settings: Settings) -> None:
     """Returns once the faults are over, and the fleet has had its time to mend."""
     special = {"grey": inflict_grey} | dict.fromkeys(DISK_PROFILES, inflict_on_disks)
     special |= dict.fromkeys(CLOCK_PROFILES, inflict_on_clocks)
+    special |= dict.fromkeys(HUB_PROFILES, inflict_on_hubs)
     strike = special.get(settings.profile, inflict)
     end = now() + settings.seconds
     work = [
@@ -115,6 +117,13 @@ def start_lab(lab: Lab, settings: Settings) -> None:
             "--boot-ms": settings.boot_ms,
             "--replicas": settings.replicas,
         }
+    if settings.profile in HUB_PROFILES:
+        # The clients' limits are made for sites of one size.
+        flags |= {
+            "--large-sites": LARGE_SITES,
+            "--hub-sizes": settings.hosts,
+            "--hub-nodes": "1,2,3",
+        }
     if settings.profile in DISK_PROFILES:
         preload("failing_disk", lab.dir.parent)
     if settings.profile in CLOCK_PROFILES:
@@ -134,6 +143,7 @@ def write_record(lab: Lab, path: Path, settings: Settings) -> None:
         client = ThingClient(load, settings.parts.split(","))
         prepare_things(client)
         load.note(op="args", args={name: str(value) for name, value in asdict(settings).items()})
+        load.note(op="hubs", parents={s["name"]: s["parent"] for s in lab.sites if s.get("parent")})
         if settings.split_index:
             load.note(op="parts", keepers=keepers_of_parts(lab))
         asyncio.run(drive(load, client, settings))
@@ -144,7 +154,7 @@ def write_record(lab: Lab, path: Path, settings: Settings) -> None:
 
 def record_run(skerry: Path, folder: Path, settings: Settings) -> None:
     need(skerry.exists(), "run this in a checkout after `make setup`, or set SKERRY")
-    if settings.profile not in ("grey", *DISK_PROFILES, *CLOCK_PROFILES):
+    if settings.profile not in ("grey", *DISK_PROFILES, *CLOCK_PROFILES, *HUB_PROFILES):
         unknown = set(settings.kinds).difference(*PROFILES.values())
         need(not unknown, f"there is no profile or fault named {', '.join(sorted(unknown))}")
     need(settings.hosts in (HOSTS, 2 * HOSTS), f"a site has {HOSTS} hosts or {2 * HOSTS}")

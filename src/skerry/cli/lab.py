@@ -76,6 +76,12 @@ def shape_options(command: F) -> F:
                 help="Their servers, in turn.  [default: half 1, a quarter 2, a quarter 3 to 6]",
             ),
             click.option(
+                "--hub-nodes",
+                callback=_hub_sizes,
+                metavar="N,N...",
+                help="Their nodes, in turn.  [default: one on each server, up to 3]",
+            ),
+            click.option(
                 "--host-size",
                 callback=_host_size,
                 metavar="VCPUS,RAM_MB,DISK_GB",

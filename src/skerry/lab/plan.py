@@ -178,14 +178,18 @@ class _Builder:
         self._numbers = {site.name: number for number, site in enumerate(plan.sites, 1)}
         self._nodes_at = Counter(p.site for p in plan.processes if p.role != "agent")
         self._machine_ports = [iter(MACHINE_PORTS) for _ in plan.settings.machines]
-        self._placed = 0
+        self._placed = self._hubs = 0
 
     def add_site(self, site: Site, servers: int, is_apart: bool) -> None:
         """With `is_apart`, each host has an agent of its own."""
         self._plan.sites.append(site)
         self._numbers[site.name] = len(self._plan.sites)
         # Consecutive processes go to consecutive machines, which keeps a site's replicas apart.
-        nodes = min(servers, MOST_NODES_A_HUB) if site.parent else self._settings.replicas
+        nodes, turns = self._settings.replicas, self._settings.hub_nodes
+        if site.parent:
+            self._hubs += 1
+            most = turns[(self._hubs - 1) % len(turns)] if turns else MOST_NODES_A_HUB
+            nodes = min(servers, most, MOST_NODES_A_HUB)
         for number in range(1, nodes + 1):
             self._add_node(f"{site.name}/node-{number}", site.name, is_region=False)
         hosts = tuple(

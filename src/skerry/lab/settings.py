@@ -20,6 +20,8 @@ class Settings(Struct, frozen=True, kw_only=True):
     # If given, only so many sites have `hosts`. The others are hubs, of these sizes in turn.
     large_sites: int | None = None
     hub_sizes: tuple[int, ...] = tuple(n for most in (3, 4, 5, 6) for n in (1, 2, 1, most))
+    # Their nodes, in turn. By default each server has one, up to three.
+    hub_nodes: tuple[int, ...] = ()
     host_size: tuple[int, int, int] = (144, 589824, 4000)
     # At each site, the last hosts have an agent each, so that one of them can fail alone.
     lone_hosts: int = 0

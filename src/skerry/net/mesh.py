@@ -88,6 +88,8 @@ class Mesh:
             *(name for name in topology.names_in(home.name) if name != self._name),
             *(theirs for is_near, ours, theirs in doors if ours == self._name and is_near),
             *topology.names_in(home.region),
+            # They are its witnesses. A smaller hub dials only the node that has its far replica.
+            *topology.names_in(home.parent if len(home.members) > 2 else ""),
             *(name for name in self._nearest_index if group_of(name) != home.region),
             *(name for region in regions for name in self.relays_in(region)[:1]),
             *(theirs for is_near, ours, theirs in doors if ours == self._name and not is_near),

@@ -118,8 +118,22 @@ class Record:
             return True
         return any(
             2 * sum(self.is_lost(n, t, t) for n in self.groups[group]) > len(self.groups[group])
+            or self._lacks_its_parent(group, t)
             for t in points
         )
+
+    def _lacks_its_parent(self, hub: str, t: float):
+        """A hub of two needs it without a server; one of three, if that died as the cut began."""
+        moves = [f for f in self.faults if f.get("hub") == hub and f["t0"] <= t]
+        firsts = [line["parents"].get(hub) for line in self.by["hubs"]]
+        parent = moves[-1]["parent"] if moves else next(iter(firsts), None)
+        if not parent:
+            return False
+        in_force = [f for f in self.faults if f["t0"] <= t <= f["t1"]]
+        deaths = [f["t0"] for f in in_force if set(f["targets"]) & set(self.groups[hub])]
+        cuts = [f["t0"] for f in in_force if f["kind"] == "cut" and {hub, parent} & {*f["targets"]}]
+        is_pair = len(self.groups[hub]) == 2
+        return any(is_pair or abs(died - cut) < 3 for died in deaths for cut in cuts)
 
     def rebooted(self, group: str, t0: float, t1: float):
         return any(self.is_out(n, t0, t1, ("reboot",)) for n in self.groups[group])

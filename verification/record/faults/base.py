@@ -18,6 +18,7 @@ class Faults:
         self.rng = random.Random(seed + 1)
         self.busy = set()
         self.moves, self.gone = 0, set()
+        self.parents = {s["name"]: s["parent"] for s in self.lab.sites if s.get("parent")}
         self.members = {**load.nodes, **{r: list(m) for r, m in load.regions.items()}}
 
     async def run(self, *args):
