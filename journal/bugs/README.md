@@ -435,6 +435,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [Disks that all went back let launches in before guests were compared](launch-after-rollback.md)
 - [Draining a large affinity group deposed one leader after another](drain-of-a-group-deposed-the-leader.md)
 - [Failures on machines that were short of CPU](starved-fleet.md)
+- [A starved leader handed over to a follower that was just as starved](starved-leader-hands-over-to-a-starved-follower.md)
 - [Faults showed tenants their host's paths](faults-showed-host-paths.md)
 - [Four commands acted on a state that had passed](commands-go-by-an-earlier-state.md)
 - [Four refusals of a launch were wrong](wrong-refusals-of-launches.md)

@@ -9,7 +9,7 @@ from simulation.fleet.client import COMPUTE
 from skerry.api.porter import NEW_FOR_S
 from skerry.api.server import HttpServer, _Connection
 from skerry.runtime.charges import Ticket
-from skerry.runtime.lanes import CHANGE, GLANCE, READ, Lane
+from skerry.runtime.lanes import CHANGE, ENOUGH, GLANCE, READ, Gate, Lane
 
 SITE = "site-001"
 
@@ -59,9 +59,10 @@ def node(fleet):
 def overrun(node, project_id, kind):
     """Its lane holds all that it may, and is never served."""
     door = node.program.homes.rpc.door
-    lane = Lane(project_id, kind, door._turns, 0.0)
+    lane = door._lanes[project_id, kind] = Lane(project_id, kind, Gate(1, 1), 0.0)
     door._overrun(lane)
-    lane.waiting.extend([(Ticket(project_id, False, 0.0), None)] * lane.holds())
+    lane.waiting.extend([(Ticket(project_id, False, 0.0), None)] * ENOUGH)
+    lane.gate.waiting, door.is_shutting = ENOUGH, True
 
 
 @pytest.mark.parametrize(

@@ -19,6 +19,7 @@ from hypothesis import strategies as st
 from skerry.api import server
 from skerry.api.messages import MAX_BODY_BYTES, Response
 from skerry.api.request_reader import RequestReader
+from skerry.net import handshakes
 from skerry.node.care.web_certificates import WebAuthority, new_web_key
 
 GET = b"GET /a?b=c HTTP/1.1\r\nHost: x\r\n\r\n"
@@ -257,6 +258,30 @@ def test_a_storm_of_handshakes_is_spread_over_turns_and_spares_callers_that_have
     uvloop.run(storm())
     assert begun_in.total() == 50
     assert max(begun_in.values()) <= server.HANDSHAKES_A_TURN
+
+
+def test_once_handshakes_have_waited_long_the_newest_go_first_and_one_at_a_time(monkeypatch):
+    monkeypatch.setattr(handshakes, "NEWEST_FIRST_AFTER_S", 0.03)
+    queue, order, turn = handshakes.HandshakeQueue(8), [], 0
+
+    async def arrive(number):
+        ours, theirs = socket.socketpair()
+        with ours, theirs:
+            theirs.sendall(b"hello")
+            assert await queue.wait(ours)
+            order.append((number, turn))
+
+    async def with_slow_turns():
+        nonlocal turn
+        callers = asyncio.gather(*map(arrive, range(5)))
+        while not callers.done():
+            time.sleep(1.2 * handshakes.SLOW_TURN_S)
+            turn += 1
+            await asyncio.sleep(0)
+
+    asyncio.run(with_slow_turns())
+    assert [number for number, _ in order] == [4, 3, 2, 1, 0]
+    assert len({turn for _, turn in order}) == 5
 
 
 @pytest.mark.parametrize(

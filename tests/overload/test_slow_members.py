@@ -4,6 +4,7 @@ import pytest
 
 from simulation.faults import STUTTERS_S
 from simulation.fleet import COMPUTE
+from simulation.world.cores import Meter
 from skerry.runtime.errors import Overloaded
 from tests.overload.loads import is_whole, refused, share, steadily, took_s, troubles
 
@@ -69,9 +70,10 @@ def test_an_overloaded_slow_node_refuses_its_own_clients_but_no_delete_and_no_op
     slow = fleet.followers(HOME)[0]
     tenant = fleet.tenant.at(slow)
     doomed = [tenant.boot(site=HOME) for _ in range(8)]
+    slow.run_on(Meter(0.0001))
     slow.stutter(0.5, 0.05)
     fleet.world.run_for(8)
-    launches = steadily(fleet.world, 800, 10, lambda _: tenant.begin_launch(1, HOME))
+    launches = steadily(fleet.world, 200, 10, lambda _: tenant.begin_launch(1, HOME))
     fleet.world.run_for(5)
     assert share([tenant.begin_destroy(server_id) for server_id in doomed], 204) == 1
     for client, path in (fleet.admin, f"/fleet/v1/groups/{HOME}"), (fleet.anonymous, "/healthz"):

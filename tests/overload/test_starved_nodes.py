@@ -7,6 +7,7 @@ from simulation.world.cores import CallMeter, Core
 from skerry.runtime.charges import Ticket
 from skerry.runtime.door import FEWEST_TURNS, MAX_TURNS
 from skerry.runtime.lanes import CHANGE
+from skerry.runtime.strain import MOST_NARROWING
 from tests.overload.loads import refused, share, steadily, took_s
 
 SITE, CALL_S, RIVALS = "site-001", 2e-6, 50
@@ -55,8 +56,9 @@ def test_it_builds_no_queue_finishes_what_it_accepts_and_recovers(make_fleet, se
 
 def starve(node, monkeypatch):
     """As a second or two of lateness leaves its door."""
-    monkeypatch.setattr(node.runtime.strain, "on_change", lambda _: None)
-    (door := node.program.homes.rpc.door)._fit(1.0)
+    monkeypatch.setattr(node.runtime.strain, "_narrow", lambda *_: None)
+    node.runtime.strain.narrowing = MOST_NARROWING
+    (door := node.program.homes.rpc.door)._fit()
     assert door._turns.places == FEWEST_TURNS
 
 
@@ -102,10 +104,11 @@ def test_an_overloaded_door_refuses_no_end_of_access(make_fleet, monkeypatch, at
 
 
 def flood(world, node, project_id, seconds):
-    """Changes that keep their turns until a marker has passed, far faster than markers do."""
+    """Changes that each take half a second."""
     door, now = node.program.homes.rpc.door, node.runtime.clock.monotonic
 
     def ask():
-        door.wait(Ticket(project_id, False, now()), CHANGE, lambda _: None)
+        turn = Ticket(project_id, False, now())
+        door.wait(turn, CHANGE, lambda _: node.loop.call_later(0.5, door.leave, turn))
 
     steadily(world, 1500, seconds, lambda _: node.call(ask))

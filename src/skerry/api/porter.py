@@ -40,8 +40,7 @@ class Porter:
         project_of: Callable[[dict[str, str]], str],
         id_stem: str,
     ) -> None:
-        self.overrun = door.overrun
-        self._door, self._meter, self._project_of = door, meter, project_of
+        self.door, self._meter, self._project_of = door, meter, project_of
         self._wall, self._random_bits = runtime.clock.wall, runtime.random.getrandbits
         self._replies = [_whole_reply(message, id_stem) for message in (OVERLOADED, TOO_MUCH)]
 
@@ -69,16 +68,16 @@ class Porter:
         if not (match := _COMMON_LINE(line)):
             return None
         kind, method, pattern = _COMMON[match.lastindex]
-        lane = self.overrun.get((self._project_of(headers), kind))
-        if not lane or (kind is GLANCE and self.is_new(match[1])):
+        if kind is GLANCE and self.is_new(match[1]):
             return None
-        if not self._door.turns_away(lane, is_parsed=False):
+        project_id = self._project_of(headers)
+        if not (project_id and self.door.turns_away(project_id, kind, is_parsed=False)):
             return None
         uncounted = self._meter.uncounted
         uncounted.append((method, pattern, 429, False, 0.0))
         if len(uncounted) >= MAX_UNCOUNTED:
             self._meter.add_up()
-        return self._replies[self._door.is_flood(lane.project_id)] % self._random_bits(48)
+        return self._replies[self.door.is_flood(project_id)] % self._random_bits(48)
 
 
 def _whole_reply(message: str, id_stem: str) -> bytes:

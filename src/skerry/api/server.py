@@ -8,7 +8,7 @@ import ssl
 import time
 import uuid
 from collections import Counter
-from collections.abc import Callable, Sized
+from collections.abc import Callable
 from contextlib import aclosing, suppress
 from contextvars import Context
 from email.utils import formatdate
@@ -109,7 +109,7 @@ class HttpServer:
         self.sockets = self._listener.sockets
 
     def employ(self, porter: Porter) -> None:
-        self._connections.porter, self._connections.overrun = porter, porter.overrun
+        self._connections.porter = porter
 
     def adopt(self, plain: socket.socket) -> None:
         """Serve a connection that another process has accepted."""
@@ -177,9 +177,7 @@ class _Connections:
         self.holdings, self.project_of = Holdings(), project_of
         self.known_heads: KnownHeads = {}
         self.unread_time = UnreadTime()
-        # It is asked only while some lane is overrun.
         self.porter: Porter | None = None
-        self.overrun: Sized = ()
         self.is_draining = False
         self.told_at = self.to_shed = 0.0
         self.active = self.counts_made = 0
@@ -305,7 +303,8 @@ class _Connection(asyncio.Protocol):
         is_answering = self._serving or self._sending
         if not (reader.size or is_answering):
             self._waiting_since = self._connections.loop.time()
-            if self._connections.overrun and self._is_turned_away(data):
+            porter = self._connections.porter
+            if porter and porter.door.is_shutting and self._is_turned_away(data, porter):
                 return
         is_large = reader.size + len(data) > UNCOUNTED_BYTES
         reader.feed(data)
@@ -325,7 +324,7 @@ class _Connection(asyncio.Protocol):
         if not is_answering:
             self._answer_next()
 
-    def _is_turned_away(self, data: bytes) -> bool:
+    def _is_turned_away(self, data: bytes, porter: Porter) -> bool:
         """Only a read that is one whole request, with header lines that have been parsed before."""
         connections = self._connections
         head, end, body = data.partition(b"\r\n\r\n")
@@ -333,9 +332,9 @@ class _Connection(asyncio.Protocol):
         known = connections.known_heads.get(lines) or with_key(connections.known_heads, lines)
         if not (end and known and known[1] == len(body) and self._is_writable):
             return False
-        if connections.to_shed or connections.is_draining or not connections.porter:
+        if connections.to_shed or connections.is_draining:
             return False
-        if reply := connections.porter.turn_away(line, known[0]):
+        if reply := porter.turn_away(line, known[0]):
             self._transport.write(reply)
         return reply is not None
 

@@ -14,12 +14,13 @@ the pace that `charges.py` sets. One that is refused further on for that reason 
 fewer turns, and keeps each until its answer. So a flood is refused where it enters.
 
 A queue that is short, or shrinks, is a burst, and may wait for seconds. Once the door's queue is
-neither, each lane that stands and is still being fed is *overrun*: it keeps a few requests, and
-turns the rest away as they come. A lane within its share keeps emptying, so it is never overrun.
+neither, each lane that newcomers keep finding crowded is *overrun*: it holds a few requests, and
+turns the rest away as they come. A lane within its share is served before it can get crowded.
 """
 
 import asyncio
 import math
+from collections import deque
 from collections.abc import Awaitable, Callable
 from contextvars import Context
 
@@ -30,28 +31,34 @@ from skerry.runtime.errors import Overloaded, SkerryError, Unavailable
 from skerry.runtime.lanes import Gate, Kind, Lane, Then
 from skerry.runtime.strain import LATE_S
 
-MAX_TURNS, FEWEST_TURNS = 48, 4
+MAX_TURNS, FEWEST_TURNS = 48, 3
 MAX_TURNS_A_PROJECT = 24
 MAX_TURNS_REINED, REINED_FOR_S = 6, 5.0
-GLANCES_A_PASS, FEWEST_GLANCES = 16, 4
+GLANCES_A_PASS, FEWEST_GLANCES = 32, 2
 # A lane may take only as many places as are still free, so others always find some.
 MAX_WAITING = 2048
-REVIEW_EVERY_S, LOOK_EVERY_S = 0.05, 0.5
-# From one look to the next, a burst shrinks at least to this share.
-SHORTER = 0.97
+REVIEW_EVERY_S, LOOK_EVERY_S = 0.05, 0.25
+# Clients that wait for their answers come in waves, so the door goes by its queue's peaks. Within
+# so many looks, a burst's have fallen to this share.
+LOOKS, SHORTER = 4, 0.97
 # So many for each turn are served in a moment once turns are quick again, so they may stand longer
 # (journal/design/needless-refusals.md).
 SHORT_QUEUE_TURNS, SHORT_QUEUE_STANDS_S = 4, 3.0
 # While the door refuses, a lane may go unserved for this long.
 UNSERVED_S = 0.2
-# An overrun lane is forgiven once it has been found empty for this long.
-FORGIVEN_AFTER_S = 0.4
+# A lane may be overrun once it has been crowded for the first, with no gap as long as the second.
+CROWDED_FOR_S, FORGIVEN_AFTER_S = 0.5, 0.4
 # Of an overrun lane. Its clients may ask again at once, and refusing them would then fill the core.
 REFUSALS_A_SECOND, REFUSALS_AT_ONCE, UNPARSED_REFUSAL = 2000, 100, 0.25
 # Nobody pays for reading a request, so on a slow core that many would have other projects paced.
 # While more than this share of the core is unpaid, each refusal of a flood counts as several.
 MOST_UNPAID, DEAR_REFUSAL = 0.1, 4
-# For workers to start, and then to work off what has gathered.
+# A door that has narrowed so many times, and holds so many requests, is starved. It refuses at once
+# what it has no room for, as it would need seconds to learn that a queue is no burst.
+STARVED, STARVED_QUEUE = 3.0, 20
+# That ends once it has refused nothing for the first. Its markers come seldom, so that turns last.
+STARVED_FOR_S, STARVED_MARK_S = 3.0, 1.0
+# For workers to start or a leader to be elected, and then to work off what has gathered.
 RELIEF_S = 3.0
 # Most requests end sooner than this, and then no marker is needed.
 MARK_AFTER_S, MARK_WHILE_PACING_S = 0.005, 0.025
@@ -69,6 +76,8 @@ class Door:
         self.mark: Callable[[float], Awaitable[object]] = lambda _: asyncio.sleep(0)
         # By project and kind.
         self.overrun: dict[tuple[str, Kind], Lane] = {}
+        # Whether `turns_away` is worth asking before a request is parsed.
+        self.is_shutting = False
         self._runtime, self._now, self._context = runtime, runtime.clock.monotonic, Context()
         self._charges, self._counts = runtime.charges, runtime.counts
         self._paced, self._seen = runtime.charges.paced, runtime.charges.seen
@@ -77,13 +86,17 @@ class Door:
         self._lanes: dict[tuple[str, Kind], Lane] = {}
         self._running: dict[Ticket, None] = {}
         self._running_of: dict[str, int] = {}
-        # Until when. Their requests that a marker has passed count only against themselves.
+        # Until when.
         self._reined: dict[str, float] = {}
+        # A marker has passed these, and they count only against their own projects.
         self._lingering: dict[Ticket, None] = {}
-        self._glanced = self._waiting = self._looked_waiting = 0
-        self._stands_since = self._look_at = math.inf
-        self._slowness, self._flood_permits = 1.0, 1
+        self._glanced = self._peak = 0
+        self._peaks = deque([0] * LOOKS, maxlen=LOOKS)
+        self._stands_since = self._looked_at = self._now()
+        self._slowness, self._most_each, self._flood_permits = 1.0, MAX_TURNS_A_PROJECT, 1
+        self._is_starved, self._starved_at = False, -math.inf
         self._excused_until = self._refused_at = -math.inf
+        self._stalled_since = math.inf
         self._is_marking = self._is_reviewing = self._is_passing = self._has_timer = False
         runtime.strain.on_change = self._fit
 
@@ -106,7 +119,7 @@ class Door:
         if project_id not in self._seen:
             self._charges.see(project_id)
         running, gate = self._running_of.get(project_id, 0), self._turns
-        if running >= MAX_TURNS_A_PROJECT or len(self._running) >= gate.places or gate.order:
+        if running >= self._most_each or len(self._running) >= gate.places or gate.order:
             return False
         if project_id in self._paced or project_id in self._reined:
             return False
@@ -115,15 +128,17 @@ class Door:
 
     def wait(self, ticket: Ticket, kind: Kind, then: Then) -> None:
         project_id, gate = ticket.project_id, self._glances if kind.is_glance else self._turns
+        if self.turns_away(project_id, kind):
+            return then(self._refusal(ticket))
         if (lane := self._lanes.get((project_id, kind))) is None:
             lane = self._lanes[project_id, kind] = Lane(project_id, kind, gate, self._now())
-        elif self.turns_away(lane):
-            return then(self._refusal(ticket))
         elif not lane.waiting:
-            lane.empty_at = lane.served_at = self._now()
+            lane.served_at = self._now()
+        if not (self._turns.waiting or self._glances.waiting):
+            self._stands_since = self._now()
         lane.waiting.append((ticket, then))
         lane.joined += 1
-        self._waiting += 1
+        gate.waiting += 1
         if not lane.is_listed:
             gate.list(lane)
         if kind.is_glance:
@@ -138,15 +153,23 @@ class Door:
         if refusal := await ended:
             raise refusal
 
-    def turns_away(self, lane: Lane, is_parsed: bool = True) -> bool:
+    def turns_away(self, project_id: str, kind: Kind, is_parsed: bool = True) -> bool:
         """With True, the caller must refuse one request."""
-        length = len(lane.waiting)
-        is_shut = lane.refusals and length >= lane.holds() and self._may_refuse(lane, is_parsed)
-        room = MAX_WAITING // 2 if lane.kind.is_spared else MAX_WAITING - self._waiting
-        if is_shut or (length and length >= room):
-            self._counts["requests_shed"] += 1
-            return True
-        return False
+        gate = self._glances if kind.is_glance else self._turns
+        lane, is_shut = self._lanes.get((project_id, kind)), False
+        if self._is_starved and not kind.is_spared:
+            is_shut = bool(lane and lane.waiting) or len(gate.order) >= 2 * gate.places
+            self._starved_at = self._now() if is_shut else self._starved_at
+        if not is_shut and lane and lane.waiting:
+            if lane.is_crowded():
+                if (now := self._now()) - lane.crowded_at > FORGIVEN_AFTER_S * self._slowness:
+                    lane.crowded_since = now
+                lane.crowded_at = now
+                is_shut = lane.refusals is not None and self._may_refuse(lane, is_parsed)
+            free = MAX_WAITING - self._turns.waiting - self._glances.waiting
+            is_shut |= len(lane.waiting) >= (MAX_WAITING // 2 if kind.is_spared else free)
+        self._counts["requests_shed"] += is_shut
+        return is_shut
 
     def is_flood(self, project_id: str) -> bool:
         return project_id in self._paced or project_id in self._reined
@@ -161,11 +184,18 @@ class Door:
             if self._turns.order:
                 self._grant()
 
-    def _fit(self, late_s: float) -> None:
-        """A process whose timers are late finishes less in a second, so it begins less at once."""
-        self._slowness = 1 + late_s / LATE_S
-        self._turns.fit(self._slowness)
-        self._glances.fit(self._slowness)
+    def _fit(self) -> None:
+        strain = self._runtime.strain
+        self._slowness = 1 + strain.late_s / LATE_S
+        held = len(self._running) + self._turns.waiting + self._glances.waiting
+        is_full = held >= STARVED_QUEUE or self._now() - self._starved_at < STARVED_FOR_S
+        self._is_starved = strain.narrowing > STARVED and is_full
+        if self._is_starved and held >= STARVED_QUEUE:
+            self._starved_at = self._now()
+        self.is_shutting = self._is_starved or bool(self.overrun)
+        self._turns.fit(strain.narrowing)
+        self._glances.fit(strain.narrowing)
+        self._most_each = min(self._turns.places, MAX_TURNS_A_PROJECT)
 
     def _rein_in(self, project_id: str) -> None:
         now, reined = self._now(), self._reined
@@ -201,21 +231,23 @@ class Door:
         self._review_soon()
 
     def _begin(self, lane: Lane, then: Then) -> None:
-        self._waiting -= 1
+        lane.gate.waiting -= 1
         lane.served_at, lane.served = self._now(), lane.served + 1
-        if not (lane.waiting or lane.refusals):
+        if not (lane.waiting or lane.crowded_at > -math.inf):
             del self._lanes[lane.project_id, lane.kind]
         then(None)
 
     def _is_due(self, lane: Lane) -> bool:
         project_id = lane.project_id
         running = 0 if lane.kind.is_glance else self._running_of.get(project_id, 0)
+        if lane.kind.is_spared and self._is_starved:
+            running -= self._most_each
         if not self.is_flood(project_id):
-            return running < MAX_TURNS_A_PROJECT
+            return running < self._most_each
         now = self._now()
         if self._reined.get(project_id, math.inf) <= now:
             del self._reined[project_id]
-        if running >= (MAX_TURNS_REINED if project_id in self._reined else MAX_TURNS_A_PROJECT):
+        if running >= (MAX_TURNS_REINED if project_id in self._reined else self._most_each):
             return False
         wait_s = self._charges.wait_s(project_id, now)
         if wait_s and not self._has_timer:
@@ -236,16 +268,18 @@ class Door:
             ahead = list(self._running)
             # Those that wait only for their pace have a timer, and nobody pays for this work.
             is_pacing = self._has_timer and all(e[2].project_id in self._paced for e in order)
-            await asyncio.sleep(MARK_WHILE_PACING_S if is_pacing else MARK_AFTER_S)
+            after_s = MARK_WHILE_PACING_S if is_pacing else MARK_AFTER_S
+            await asyncio.sleep(STARVED_MARK_S if self._is_starved else after_s)
             if any(ticket in self._running for ticket in ahead):
                 await self._pass_marker()
             for ticket in ahead:
-                if ticket.project_id not in self._reined:
+                # A starved process needs longer for the rest of a request than for a marker.
+                if ticket.project_id not in self._reined and not self._is_starved:
                     self.leave(ticket)
                 elif ticket in self._running:
                     self._lingering[ticket] = self._running.pop(ticket)
             self._grant()
-        self._is_marking = False
+        self._is_marking, self._stalled_since = False, math.inf
 
     async def _pass_marker(self) -> None:
         began, timeout_s = self._now(), STALL_S * self._slowness
@@ -253,10 +287,14 @@ class Door:
             await self.mark(timeout_s)
         except Unavailable:
             # Clients should see a change of leader as a pause, so its backlog counts as a burst.
-            if (now := self._now()) - began >= timeout_s:
+            self._stalled_since = min(self._stalled_since, began)
+            is_brief = (now := self._now()) - self._stalled_since < RELIEF_S
+            if is_brief and now - began >= timeout_s and not self._runtime.strain.was_late_lately:
                 self._excused_until = max(self._excused_until, now + 2 * STALL_S)
         except SkerryError:
             pass
+        else:
+            self._stalled_since = math.inf
 
     def _review_soon(self) -> None:
         if self._lanes and not self._is_reviewing:
@@ -265,54 +303,55 @@ class Door:
             loop.call_later(REVIEW_EVERY_S, self._review, context=self._context)
 
     def _review(self) -> None:
-        if (now := self._now()) >= self._look_at:
+        self._peak = max(self._peak, self._turns.waiting + self._glances.waiting)
+        if (now := self._now()) - self._looked_at >= LOOK_EVERY_S:
             self._look(now)
-        elif self._look_at == math.inf:
-            # The first look comes early, so that the second finds an overload within a second.
-            self._stands_since, self._look_at = now, now + LOOK_EVERY_S / 3
-        is_refusing = now - self._refused_at < LOOK_EVERY_S and now >= self._excused_until
+        is_refusing = now - self._refused_at < FORGIVEN_AFTER_S and now >= self._excused_until
         for key in list(self._lanes):
             # A refusal lets the next request of its connection in, which may end any lane.
             if (lane := self._lanes.get(key)) is None:
                 continue
-            if lane.waiting:
-                lane.busy_at = now
-                self._trim(lane, now, is_refusing)
-            elif not lane.refusals or now - lane.busy_at > FORGIVEN_AFTER_S:
-                del self._lanes[key]
+            if now - lane.crowded_at > FORGIVEN_AFTER_S * self._slowness:
+                lane.refusals = None
                 self.overrun.pop(key, None)
+                if not lane.waiting:
+                    del self._lanes[key]
+            self._trim(lane, now, is_refusing)
         if not self._lanes:
-            self._looked_waiting, self._look_at = 0, math.inf
-        self._is_reviewing = False
+            self._peaks.extend([0] * LOOKS)
+        self._is_reviewing, self.is_shutting = False, self._is_starved or bool(self.overrun)
         self._review_soon()
 
     def _look(self, now: float) -> None:
-        lanes = [lane for lane in self._lanes.values() if lane.waiting]
-        is_long = self._waiting > SHORT_QUEUE_TURNS * self._turns.places
-        is_long = is_long or now - self._stands_since > SHORT_QUEUE_STANDS_S
-        is_overloaded = is_long and self._waiting >= SHORTER * self._looked_waiting > 0
-        self._looked_waiting, self._look_at = self._waiting, now + LOOK_EVERY_S
-        if now < self._excused_until:
-            self._looked_waiting, self._stands_since = 0, now
-        elif is_overloaded or now - self._refused_at < LOOK_EVERY_S:
-            if is_overloaded:
-                self._refused_at = now
-            for lane in lanes:
-                is_fed = 2 * lane.joined > lane.served and now - lane.empty_at > LOOK_EVERY_S
-                if is_fed and lane.waiting and not (lane.refusals or lane.kind.is_spared):
-                    self._overrun(lane)
-        for lane in lanes:
-            lane.joined = lane.served = 0
+        peaks, self._looked_at = self._peaks, now
+        peaks.append(self._peak)
+        if is_excused := now < self._excused_until:
+            peaks.extend([0] * LOOKS)
+            self._stands_since = now
+        is_long = min(peaks) > SHORT_QUEUE_TURNS * self._turns.places
+        is_old = min(peaks) > 0 and now - self._stands_since > SHORT_QUEUE_STANDS_S
+        if (is_long or is_old) and self._peak >= SHORTER * max(peaks):
+            self._refused_at = now
+        is_refusing = now - self._refused_at < FORGIVEN_AFTER_S and not is_excused
+        for lane in list(self._lanes.values()):
+            has_stood = now - lane.crowded_at < FORGIVEN_AFTER_S * self._slowness
+            has_stood = has_stood and lane.crowded_at - lane.crowded_since >= CROWDED_FOR_S
+            # A burst's lane is long too, but little more joins it.
+            is_fed, lane.joined, lane.served = 2 * lane.joined > lane.served, 0, 0
+            if is_refusing and has_stood and is_fed and not (lane.refusals or lane.kind.is_spared):
+                self._overrun(lane)
+        self._peak = 0
         self._flood_permits = DEAR_REFUSAL if self._charges.unpaid_share() > MOST_UNPAID else 1
 
     def _overrun(self, lane: Lane) -> None:
         lane.refusals = Budget(self._runtime.clock, REFUSALS_A_SECOND, REFUSALS_AT_ONCE)
         self.overrun[lane.project_id, lane.kind] = lane
-        for _ in range(len(lane.waiting) - lane.holds()):
-            self._refuse_first(lane)
+        for _ in range(len(lane.waiting)):
+            if lane.is_crowded(but_for=1):
+                self._refuse_first(lane)
 
     def _trim(self, lane: Lane, now: float, is_refusing: bool) -> None:
-        while lane.refusals and len(lane.waiting) > lane.holds() and self._may_refuse(lane):
+        while lane.refusals and lane.is_crowded(but_for=1) and self._may_refuse(lane):
             self._refuse_first(lane)
         # So many lanes may wait that even one request of each is too much.
         if is_refusing and len(lane.gate.order) > lane.gate.places and not lane.kind.is_spared:
@@ -333,7 +372,7 @@ class Door:
 
     def _refuse_first(self, lane: Lane) -> None:
         ticket, then = lane.waiting.popleft()
-        self._waiting -= 1
+        lane.gate.waiting -= 1
         self._counts["requests_shed"] += 1
         then(self._refusal(ticket))
 

@@ -2,11 +2,11 @@
 
 Its queue is then in the kernel, where it cannot see it. But its timers wait in that queue too, so a
 *slow* process has late timers. One stall says nothing, so it goes by the median of several timers,
-which it sets often only while they are late. It then begins less at once (`door.py`), and in time
-sends a share of other sites' calls to the rest of its group.
+which it sets often only while they are late. In time it sends a share of other sites' calls
+to the rest of its group.
 
 A *crowded* one spends much of its time waiting for a core, and little of it running. That only
-makes it more patient with others.
+makes it more patient with others. One that is both is *starved*, and narrows its door (`door.py`).
 """
 
 import asyncio
@@ -36,6 +36,12 @@ FAIR_WAIT = 10
 # A share of its time that it waits beyond that.
 CROWDED = 0.1
 CROWDING_MEMORY_S = 2.0
+# With work for more than this share of its time, it has no room for more, though it is on time.
+SATURATED = 0.8
+# One look without crowding may be a lull. Below this, it shows that the shortage is over.
+HAS_CORES_AGAIN = 0.5
+# One look at most halves a starved process's door, which takes this much lateness.
+HALVED_BY_S, WIDENING, MOST_NARROWING = 0.2, 1.1, 24.0
 # Stops that keep in step with its sleeps would never show, so now and then it wakes in between.
 LOOK_BETWEEN_EVERY, LOOK_BETWEEN_AFTER_S = 4, 0.55
 SCHEDULERS_TOTALS = "/proc/thread-self/schedstat"
@@ -54,8 +60,9 @@ class Strain:
         self.late_s = self.crowding = self._excess_s = 0.0
         # Of other sites' calls for their clients.
         self.shed_share = 0.0
-        # It is told each new `late_s`.
-        self.on_change: Callable[[float], None] = lambda _: None
+        # How many times less it should begin at once, and who hears when that or `late_s` changes.
+        self.narrowing = 1.0
+        self.on_change: Callable[[], None] = lambda: None
         self._samples = deque([0.0] * SAMPLES, maxlen=SAMPLES)
         # When each of the latest late timers was due, and how late it was.
         self._stalls: deque[tuple[float, float]] = deque(maxlen=STALLS)
@@ -89,12 +96,14 @@ class Strain:
         while (left_s := ends_at - now()) > 0:
             is_watchful = looks_between or self.was_late_lately
             nap_s = min(left_s, LOOK_BETWEEN_AFTER_S) if is_watchful else left_s
-            nap_s = LOOK_EVERY_S if any(self._samples) else nap_s
-            due = now() + nap_s
+            nap_s = LOOK_EVERY_S if any(self._samples) or self.narrowing > 1 else nap_s
+            due, was_strained = now() + nap_s, self.late_s or self.narrowing > 1
             await asyncio.sleep(nap_s)
             late_s = now() - due
             self._note_lateness(late_s if late_s > LATE_S else 0.0)
             self._note_crowding(now())
+            if was_strained or self.late_s or self.narrowing > 1:
+                self.on_change()
             if late_s > SHED_MOST_AT_S:
                 self._stalls.append((due, late_s))
             lost_s += self._samples[-1]
@@ -104,9 +113,7 @@ class Strain:
 
     def _note_lateness(self, late_s: float) -> None:
         self._samples.append(late_s)
-        if (median_s := sorted(self._samples)[SAMPLES // 2]) != self.late_s:
-            self.late_s = median_s
-            self.on_change(median_s)
+        self.late_s = sorted(self._samples)[SAMPLES // 2]
         if self.late_s > SHED_FROM_S:
             self._excess_s += max(late_s - SHED_FROM_S, 0.0)
         elif max(self._samples) <= SHED_FROM_S:
@@ -120,6 +127,18 @@ class Strain:
             ran_s, waited_s = total.ran_s - before[1].ran_s, total.waited_s - before[1].waited_s
             latest = _how_far(waited_s - FAIR_WAIT * ran_s, 0.0, span_s)
             self.crowding += (latest - self.crowding) * -math.expm1(-span_s / CROWDING_MEMORY_S)
+            self._narrow(latest > CROWDED, ran_s + waited_s > SATURATED * span_s)
+
+    def _narrow(self, is_crowded: bool, is_saturated: bool) -> None:
+        excess_s = self._samples[-1] - SHED_FROM_S
+        if is_crowded and excess_s > 0:
+            # One stall says nothing.
+            if self.narrowing > 1 or self._samples[-2] > SHED_FROM_S:
+                narrower = self.narrowing * 2 ** min(excess_s / HALVED_BY_S, 1.0)
+                self.narrowing = min(narrower, MOST_NARROWING)
+        elif not (is_crowded and is_saturated):
+            has_cores = not is_crowded and self.crowding < HAS_CORES_AGAIN
+            self.narrowing = max(self.narrowing / (2 if has_cores else WIDENING), 1.0)
 
 
 def _how_far(value: float, start: float, end: float) -> float:

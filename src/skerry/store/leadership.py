@@ -105,6 +105,7 @@ class Leadership:
         self._reads: deque[tuple[int, float, Follower | None, int]] = deque()
         self._asks_everybody = True
         self._told_successor = self._may_be_deaf = False
+        self._health_asked_at = -math.inf
         self.roll = Roll(timing)
         self._adopt(self._log.config)
         # Logs are compared by term alone, so founders that were told different voters would never
@@ -215,6 +216,13 @@ class Leadership:
         follower = self.followers[name]
         least = max(self.first_index, self._log.commit - MAX_LAG_TO_REJOIN)
         return follower.is_live and not follower.is_catching_up and follower.match >= least
+
+    def ask_after_health(self, now: float) -> None:
+        """One that only echoes probes has not said whether it is late. None is fit until it has."""
+        if now - self._health_asked_at > PROMPT_FOR_S:
+            self._health_asked_at, self.needs_flush = now, True
+            for follower in self._voters:
+                follower.is_healthy, follower.is_due = False, True
 
     def forget(self, name: str) -> None:
         """`name` is recovering, so it may no longer have what it acknowledged."""

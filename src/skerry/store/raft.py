@@ -560,6 +560,7 @@ class Raft:
             self.read_indexes.append((ticket, (self.state.term, index)))
 
     def _escape_starvation(self, leadership: Leadership, now: float) -> None:
+        leadership.ask_after_health(now)
         prompt = [follower for follower in leadership.heirs() if not follower.is_late]
         if prompt and now >= self._starved_hand_over_at:
             self._starved_hand_over_at = now + STARVED_HAND_OVER_EVERY_S
