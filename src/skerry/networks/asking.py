@@ -7,7 +7,7 @@ from typing import TypeVar
 
 from skerry.mapper import Homes
 from skerry.net.channel import PATIENCE_S
-from skerry.net.rpc import Method, Rpc, any_node
+from skerry.net.rpc import Allow, Method, Rpc, any_node
 from skerry.net.topology import Identity
 from skerry.runtime.errands import TIMEOUT_S
 from skerry.runtime.errors import Elsewhere, SkerryError, Unavailable
@@ -58,6 +58,7 @@ def serve_at_leader(
     homes: Homes,
     method: Method[Asked, Answer],
     handler: Callable[[Identity, Asked], Awaitable[Answer]],
+    allow: Allow = any_node,
 ) -> None:
     """A far site reaches this node by a door, but the leader only through a region's node."""
 
@@ -66,4 +67,4 @@ def serve_at_leader(
             return await pass_to_leader(homes.rpc, homes.leader, method, asked, TIMEOUT_S)
         return await handler(peer, asked)
 
-    homes.rpc.serve(method, serve, any_node)
+    homes.rpc.serve(method, serve, allow)

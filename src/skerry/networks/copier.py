@@ -21,6 +21,7 @@ from skerry.models.directory import Project
 from skerry.models.plans import (
     Allowed,
     ChangedItem,
+    MovedPort,
     Moves,
     NetworkNames,
     Plan,
@@ -56,7 +57,7 @@ from skerry.runtime import errands
 from skerry.runtime.backoff import Backoff
 from skerry.runtime.errors import Elsewhere, SkerryError, Unavailable
 
-PROJECTS_AT_ONCE = 32
+PROJECTS_AT_ONCE, TRIES_TO_TELL = 32, 6
 # So that an endpoint hears whom its site awaits, and does not take that site for silent.
 ANSWER_EARLY_S = 0.3
 
@@ -117,7 +118,7 @@ class Copier:
         serve_at_leader(homes, protocol.RECALL, self._recall)
         serve_at_leader(homes, protocol.RECALL_BLOCKS, self._recall_blocks)
         homes.rpc.serve(protocol.JOIN, self._join, homes.rpc.own_group)
-        homes.rpc.serve(protocol.HEAR_MOVES, self._hear_moves, homes.rpc.own_group)
+        serve_at_leader(homes, protocol.HEAR_MOVES, self._hear_moves, lambda p: p.role == "site")
         homes.while_leading(self._run)
         self._departures = Departures(homes, holders.require_all_known)
 
@@ -271,7 +272,10 @@ class Copier:
         self._require_leader()
         homes, (project_id, version) = self._homes, asked
         async with self._turn(project_id):
-            if shares.moves_heard(homes.local, project_id) < version:
+            is_known = homes.local.row(NetworkNames, project_id) or homes.local.row(
+                Share, project_id
+            )
+            if is_known and shares.moves_heard(homes.local, project_id) < version:
                 await self._exchange_in_turn(project_id)
 
     async def _admit(self, token: str, project_id: str) -> None:
@@ -344,10 +348,21 @@ class Copier:
                 f"{homes.site} cannot ask {region} about the project's networks: {error}"
             ) from None
         await homes.write_now(partial(take, statement, standing, self._holders.settle))
+        for move in filter(None, map((standing.moves or {}).get, share.leaving)):
+            if move.site != homes.site:
+                homes.runtime.keep("tell of a port's move", self._tell, project_id, move)
         self._told_low.pop(project_id, None)
         if low := _low_grants(share):
             self._told_low[project_id] = low
         return standing
+
+    async def _tell(self, project_id: str, move: MovedPort) -> None:
+        """If the port's new site misses this, it hears when somebody looks for the port."""
+        asked = {move.site: (project_id, move.version)}
+        for tried in range(TRIES_TO_TELL):
+            if not (await ask_each(self._homes, protocol.HEAR_MOVES, asked))[1]:
+                return
+            await asyncio.sleep(2**tried)
 
     async def _state(self, region: str, statement: Statement, copy: Plan | None) -> Standing:
         """An answer that leaves its plan or its moves incomplete counts as lost, as any may be."""

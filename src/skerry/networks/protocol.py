@@ -221,7 +221,7 @@ RECALL = Method[Recall, Holding]("networks.recall", Recall, Holding)
 RECALL_BLOCKS = Method[BlockRecall, Full | None]("networks.recall_blocks", BlockRecall, Full | None)
 # At a site's leader, from its own nodes: join this project.
 JOIN = Method[str, None]("networks.join", str, None)
-# The same: hear of its moves up to this version.
+# At a site's leader, from any site: hear of the project's moves up to this version.
 HEAR_MOVES = Method[tuple[str, int], None]("networks.hear_moves", tuple[str, int], None)
 # At a site's node, from its API workers: whether it may be able to reach this group.
 REACHES = Method[str, bool]("networks.reaches", str, bool)

@@ -22,6 +22,7 @@ RIGHTS = {
     # A peer's own replica has whatever this would lend.
     "networks.lend": {"other site", "peer"},
     "networks.peers": SITES,
+    "networks.hear_moves": SITES | PEER,
     "networks.moved_at": SITES,
     "networks.maps": SITES,
     "networks.share_parcels": REGIONS,
@@ -32,7 +33,6 @@ RIGHTS = {
     # Inside one site.
     "compute.want_all_far_ports": PEER,
     "networks.join": PEER,
-    "networks.hear_moves": PEER,
     "networks.reaches": PEER,
     "compute.set_outlets": PEER,
     "compute.keep_outlets": PEER,

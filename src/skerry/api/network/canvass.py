@@ -207,9 +207,10 @@ class Canvass:
         if asked and self._asked_at is None:
             self._asked_at = self._homes.runtime.clock.monotonic()
         await asyncio.gather(*(ask(site) for site in asked if site not in self._silent))
-        if self._silent & asked.keys() and not self._may_lack_sites:
+        if self._silent and not self._may_lack_sites:
+            silent, self._silent = sorted(self._silent), set()  # A port may yet be found elsewhere.
             raise Unavailable(
-                f"Cannot ask {some_of(sorted(self._silent))} for its ports and floating addresses. "
+                f"Cannot ask {some_of(silent)} for its ports and floating addresses. "
                 "Try again later, or narrow the search to another site's network, port or server."
             )
         return {site: answers[site] for site in asked if site in answers}

@@ -124,10 +124,11 @@ class LateNics:
         if (token := self._tokens.recall(late.token)) is None:
             raise Refused("Its site's nodes have had new keys since the launch.")
         away = [port_id for port_id in places if not homes.local.row(PortRow, port_id)]
-        pulls = (self._pull(token, late.request_id, port_id, places) for port_id in away)
+        pulls = (self._pull(token, late, port_id, places) for port_id in away)
         failures = list(filter(None, await asyncio.gather(*pulls, return_exceptions=True)))
         asked = token, readiness, TIMEOUT_S
-        if away or not places:  # Even after a failure, as the port may have left a silent site.
+        # Also after a failure, as the port may have left a silent site.
+        if not places or not all(homes.local.row(PortRow, port_id) for port_id in away):
             lack = await homes.rpc.call_group(homes.site, protocol.PREPARE, asked, TIMEOUT_S)
             if lack and homes.local.row(Server, late.server_id):
                 raise Unavailable(lack)
@@ -136,19 +137,21 @@ class LateNics:
             raise failures[0] if failures else stays
         await homes.write_now(partial(self._finish, late, ""))
 
-    async def _pull(
-        self, token: str, request_id: str, port_id: str, places: dict[str, str]
-    ) -> None:
-        """It returns once the port's site has heard the region's decision."""
+    async def _pull(self, token: str, late: LateNic, port_id: str, places: dict[str, str]) -> None:
+        """It returns once both sites have heard the region's decision."""
         homes, site = self._homes, places[port_id]
         if site != homes.site:
             with suppress(Unavailable):  # It is frozen already, or has left.
-                order = orders.MovePort(port_id, homes.site, request_id)
+                order = orders.MovePort(port_id, homes.site, late.request_id)
                 await homes.write(site, orders.CHANGE, (token, order), STEP_S)
         found = await homes.read(site, orders.PORTS, orders.Scan(token, ids=(port_id,)), STEP_S)
         if not (found.ports or found.trails or site == homes.site):
             raise edits.not_found("port", port_id)
-        places.update((trail.id, trail.site) for trail in found.trails)
+        for trail in found.trails:
+            places[port_id] = trail.site
+            if trail.site == homes.site:
+                heard = late.project_id, trail.version
+                await homes.rpc.call_group(homes.site, protocol.HEAR_MOVES, heard, STEP_S)
 
     def _finish(self, late: LateNic, failure: str, tx: Transaction) -> None:
         """A restore may bring back the row of a server that a host has built since."""
