@@ -1,13 +1,20 @@
 """No region is needed for polls, and an index that may lack a notice lists everything."""
 
+from collections import Counter
+
 import pytest
 
+from skerry.listing.polling.omissions import Omissions
+from skerry.listing.polling.voters import Electorate
+from skerry.mapper import replace
+from skerry.net.topology import Topology
 from tests.listing.test_changes import (
     Poller,
     at,
     happenings_in_a_cut,
     restart,
 )
+from tests.listing.test_faults import index_nodes
 from tests.listing.test_last_known import lose_uplink
 
 
@@ -145,3 +152,66 @@ def test_an_index_that_was_away_makes_no_poll_list_a_sound_site_again(make_fleet
     index.resume()
     poller.poll(after_s=10).expect(200)
     assert poller.seen == {}
+
+
+def test_a_node_that_lacks_a_site_which_others_hear_makes_no_poll_long(make_fleet):
+    fleet = make_fleet(sites=18, regions=9, replicas=1)
+    fleet.tenant.at("site-018").boot(site="site-018")
+    fleet.world.run_for(20)
+    slow = fleet["region-01/node-1"].program.listing.collection.omissions
+    slow.tend = lambda _, tend=slow.tend: tend({18: 0})
+    poller = Poller(fleet, fleet.tenant.at("site-010"))
+    for _ in range(2):
+        poller.poll(after_s=8).expect(200)
+    assert poller.seen == {}
+    assert fleet["region-01/node-1"].call(slow.permitted, {18: 0}) == {}
+
+
+def test_a_recall_is_asked_of_one_peer_and_only_after_a_restart(make_fleet, monkeypatch):
+    async def counted(omissions, peer, request, serve=Omissions._serve_recall):
+        asked[peer.name] += 1
+        return await serve(omissions, peer, request)
+
+    monkeypatch.setattr(Omissions, "_serve_recall", counted)
+    asked, fleet = Counter(), make_fleet(sites=6, regions=2, replicas=1)
+    idle = fleet.tenant.at("site-006").boot(site="site-006")
+    fleet.world.run_for(20)
+    poller = Poller(fleet, fleet.tenant.at("site-002"))
+    fleet.cut("site-003")
+    poller.poll(after_s=10).expect(200)
+    indexes = [node for region in fleet.regions for node in index_nodes(fleet, region)]
+    indexes[0].pause()
+    fleet.world.run_for(20)
+    asked.clear()
+    indexes[0].resume()
+    fleet.world.run_for(10)
+    assert not asked
+    for node in fleet.world.processes.values():
+        if node.identity.role in ("site", "region") and node.identity.site != "site-003":
+            restart(node)
+            fleet.world.run_for(15)
+    assert asked == dict.fromkeys((n.name for n in indexes if n.identity.site != "site-003"), 1)
+    poller.poll().expect(200)
+    assert idle not in poller.seen
+
+
+def test_a_poller_loses_nothing_while_the_voters_change(make_fleet):
+    fleet = make_fleet(sites=9, regions=3, replicas=1)
+    doomed, idle = (fleet.tenant.at(site).boot(site=site) for site in ("site-009", "site-005"))
+    fleet.world.run_for(20)
+    poller = Poller(fleet, fleet.tenant.at("site-001"))
+    fleet.cut("site-009")
+    fleet.tenant.at("site-009").destroy(doomed).expect(204)
+    poller.poll(after_s=10).expect(200)
+    old = Electorate.of(Topology(fleet.groups.values()))
+    region = fleet.groups["region-02"]
+    members = (*region.members[:2], replace(region.members[2], awaits_promotion=True))
+    fleet.groups[region.name] = region = replace(region, members=members, version=9)
+    assert Electorate.of(Topology(fleet.groups.values())) != old
+    for node in (node for name in fleet.groups for node in fleet.nodes(name)):
+        node.call(node.program.homes.topology.put, region)
+        poller.poll(after_s=0.5).expect(200)
+    fleet.heal()
+    poller.client = fleet.tenant.at("site-007")
+    poller.poll(after_s=30).expect(200)
+    assert poller.seen[doomed] == "DELETED" and idle not in poller.seen
