@@ -28,6 +28,7 @@ from skerry.lab.bench.driver import LARGE_PAGE_SHARE, POLL_SHARE
 from skerry.lab.bench.workload import LIFE_SIGMA, MEAN_LIFE_S
 from skerry.lab.geography import round_trip_ms
 from skerry.listing import ListQuery, RegionListing, SiteListing
+from skerry.listing.copies.index import Index
 from skerry.listing.polling.voters import Voter
 from skerry.listing.routes import index_line, index_members
 from skerry.mapper import Homes, replace
@@ -62,7 +63,7 @@ class Peak:
         world.internet.round_trip_s = lambda *ends: (
             round_trip_ms(*(topology.group(end).position for end in ends)) / 1000
         )
-        self.collected = defaultdict(list)
+        self.collected = {name: [] for r in topology.index_regions() for name in index_members(r)}
         for site in topology.sites():
             self.collected[index_line(topology, site)[0][1][0]].append(site.number)
         by_load = sorted(self.collected, key=lambda name: len(self.collected[name]))
@@ -71,6 +72,7 @@ class Peak:
         self.stores = {site.number: FarSite(site.number) for site in topology.sites()}
         self.stores |= {number: OneReplicaStore() for number in near}
         self.readers, self.cut = near, set()
+        self.far_clock = self.far_index = None
         self.read_share = len(self.real) / len(self.collected)
         self.endpoints, self.indexes, self.meter = {}, [], SlowMeter(options.slowdown)
         for group in (*map(topology.site_by_number, near), *topology.index_regions()):
@@ -85,6 +87,9 @@ class Peak:
         self.counts, self.times = Counter(), defaultdict(list)
 
     async def _main(self, process):
+        if process.name in self.collected and process.name not in self.real:
+            self.far_clock = process.runtime.clock = self.far_clock or process.runtime.clock
+            self.far_index = self.far_index or [Index(self.far_clock, keeps_recent_graves=False)]
         rpc = Rpc(process.runtime, process.network, self.topology)
         group, voter = self.topology.group(rpc.group), Voter(rpc, lambda: True)
         if group.kind == "site":
@@ -95,7 +100,9 @@ class Peak:
             listing = RegionListing(Homes(rpc, None), TOKENS, voter, styles=INDEX_STYLES)
         elif listing := self.topology.member(rpc.name).keeps_index:
             sites = [self.stores[number] for number in self.collected[rpc.name]]
-            process.runtime.spawn(collect(rpc, sites, self.cut, self.real), "publish")
+            process.runtime.spawn(
+                collect(rpc, *self.far_index, sites, self.cut, self.real), "publish"
+            )
         await rpc.listen(self.topology.member(rpc.name).lan)
         return listing
 

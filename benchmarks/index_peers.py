@@ -5,7 +5,6 @@ from collections import defaultdict
 from contextlib import suppress
 
 from skerry.listing import deletions, rows
-from skerry.listing.copies.index import Index
 from skerry.listing.copies.site_copy import SiteCopy
 from skerry.listing.deletions import Grave
 from skerry.listing.polling.consensus import Span
@@ -43,11 +42,10 @@ class FarSite:
             self._changed.clear()
 
 
-async def collect(rpc, sites, cut, followed):
-    """`cut` is a set of sites' numbers, which may change. It follows the real index nodes."""
+async def collect(rpc, index, sites, cut, followed):
+    """All such nodes share an index and a clock. `cut` is a set of sites, which may change."""
     clock, chance = rpc.runtime.clock, rpc.runtime.random
-    index, beat_at = Index(clock, keeps_recent_graves=False), chance.uniform(0, ROUND_S)
-    publisher = Publisher(rpc, index, Codec())
+    publisher, beat_at = Publisher(rpc, index, Codec()), chance.uniform(0, ROUND_S)
 
     async def subscribe(peer, request):
         reply = publisher.subscribe(peer, request)

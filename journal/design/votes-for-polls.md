@@ -39,6 +39,12 @@ It leaves out the telling of history between index nodes, drift, and the revisio
 **It assumes** that no index node starts with a new map before most of the old voters have it, unless the two majorities overlap. That can fail only if the new voters outnumber the old, and are cut off from them as they join.
 The marks had the same gap for sites.
 
+## What went wrong afterwards
+
+- **Every change of the voters left a gap.** A voter vouched for no time before an asker last named the old electorate, even to the asker that had seen it out. Polls were then long, or got 400, and lost nothing. The model checks only safety.
+  An asker now names the electorates that it has consulted to their end.
+- **A slow node still made polls long.** The nine voters with no index voted for whatever it asked, and a reader that had heard just 14 voters could not rule its wish out. In a large fleet they now wait for a second index node to ask the same.
+
 ## Beside 0.8.0
 
 I first let polls name no site while any index node was old. The test of polls during an upgrade asks for more, and rightly. Now a new node lists everything meanwhile, and before it names a site it has most sites store a mark against every old node.
@@ -47,4 +53,4 @@ An old node's refusal of the unknown call counts as its vote, as it can vouch fo
 ## What is left
 
 - If most voters restart within 5 s, earlier polls list everything, or get 400 in a fleet that has forgotten deletions.
-- A voter that keeps no index votes for whatever it is asked. So with five of the 18 index nodes among them silent, one slow node can again make polls long.
+- In a fleet of under nine such regions, a voter that keeps no index votes for whatever it is asked, so one slow index node can make polls long there.

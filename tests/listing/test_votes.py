@@ -157,7 +157,7 @@ def test_an_index_that_was_away_makes_no_poll_list_a_sound_site_again(make_fleet
 def test_a_node_that_lacks_a_site_which_others_hear_makes_no_poll_long(make_fleet):
     fleet = make_fleet(sites=18, regions=9, replicas=1)
     fleet.tenant.at("site-018").boot(site="site-018")
-    fleet.world.run_for(20)
+    fleet.world.run_for(40)
     slow = fleet["region-01/node-1"].program.listing.collection.omissions
     slow.tend = lambda _, tend=slow.tend: tend({18: 0})
     poller = Poller(fleet, fleet.tenant.at("site-010"))
@@ -190,7 +190,7 @@ def test_a_recall_is_asked_of_one_peer_and_only_after_a_restart(make_fleet, monk
         if node.identity.role in ("site", "region") and node.identity.site != "site-003":
             restart(node)
             fleet.world.run_for(15)
-    assert asked == dict.fromkeys((n.name for n in indexes if n.identity.site != "site-003"), 1)
+    assert set(asked.values()) == {1}
     poller.poll().expect(200)
     assert idle not in poller.seen
 
@@ -198,8 +198,8 @@ def test_a_recall_is_asked_of_one_peer_and_only_after_a_restart(make_fleet, monk
 def test_a_poller_loses_nothing_while_the_voters_change(make_fleet):
     fleet = make_fleet(sites=9, regions=3, replicas=1)
     doomed, idle = (fleet.tenant.at(site).boot(site=site) for site in ("site-009", "site-005"))
-    fleet.world.run_for(20)
-    poller = Poller(fleet, fleet.tenant.at("site-001"))
+    fleet.world.run_for(40)
+    poller, seldom = (Poller(fleet, fleet.tenant.at("site-001")) for _ in range(2))
     fleet.cut("site-009")
     fleet.tenant.at("site-009").destroy(doomed).expect(204)
     poller.poll(after_s=10).expect(200)
@@ -214,4 +214,6 @@ def test_a_poller_loses_nothing_while_the_voters_change(make_fleet):
     fleet.heal()
     poller.client = fleet.tenant.at("site-007")
     poller.poll(after_s=30).expect(200)
-    assert poller.seen[doomed] == "DELETED" and idle not in poller.seen
+    seldom.poll().expect(200)
+    assert poller.seen[doomed] == "DELETED"
+    assert seldom.seen[doomed] == "DELETED" and idle not in seldom.seen

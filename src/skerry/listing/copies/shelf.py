@@ -6,11 +6,13 @@ of bytes are not tracked by the garbage collector, as the lists of a sorted cont
 """
 
 import math
+from array import array
 from bisect import bisect_left, bisect_right
-from collections.abc import Callable, Generator, Iterable, Iterator
+from collections.abc import Callable, Container, Generator, Iterable, Iterator, Sequence
+from itertools import compress
 from typing import Any, TypeVar
 
-from skerry.listing.rows import LABEL_MARK, PROJECT_AT, SITE, Row, unpack
+from skerry.listing.rows import LABEL_MARK, PROJECT_AT, Row, site_of, unpack
 from skerry.models.servers import Server
 
 MAX_BLOCK_ROWS = 256
@@ -72,14 +74,9 @@ class Block:
             known[read] = found
         return known[read]  # type: ignore[no-any-return]
 
-    def positions_of(self, sites: Iterable[bytes]) -> Iterator[bytes]:
-        """Of those sites' rows, and rarely of another."""
-        held, positions = self.summary(_sites_in_order), None
-        for site in sites:
-            at = -1
-            while (at := held.find(site, at + 1)) >= 0:
-                positions = positions or list(self.rows)
-                yield positions[at // len(site)]
+    def positions_of(self, sites: Container[int]) -> Iterator[bytes]:
+        """Of those sites' rows."""
+        return compress(self.rows, map(sites.__contains__, self.summary(_sites_in_order)))
 
     def rows_past(
         self, after: bytes | None, descending: bool, among: Iterable[bytes] | None = None
@@ -92,8 +89,8 @@ class Block:
         return map(self.rows.__getitem__, reversed(positions) if descending else positions)
 
 
-def _sites_in_order(held: list[Row]) -> bytes:
-    return b"".join([row[SITE] for row in held])
+def _sites_in_order(held: list[Row]) -> Sequence[int]:
+    return array("H", map(site_of, held))
 
 
 class Shelf:

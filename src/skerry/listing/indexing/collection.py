@@ -256,11 +256,11 @@ class Collection:
         if len(self._peers) == 1:
             self._second_opinions.tend()
         compare_since = now - SILENT_S - self._slack_s
-        if not self.lateness.doubted():
+        if not (doubted := self.lateness.doubted()):
             compare_since = min(self.lateness.must_compare_since(), compare_since)
         for upstream in self._peers.values():
             if upstream.asked_at < compare_since:
-                upstream.renew_now()
+                upstream.renew_now() if doubted else upstream.compare_now()
             # A node that has just woken is about to be sent what it missed, if its lease held.
             if now - self._awake_since > SILENT_S or now - upstream.answered_at > PATIENCE_S:
                 upstream.tend(now)

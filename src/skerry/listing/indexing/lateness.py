@@ -39,6 +39,8 @@ PATIENCE_S = 2 * BOUND_S
 AFTER_A_CUT_S = 7.0
 # For the next part of a pull. A poll that has waited this long still has time for a notice.
 STALLED_S = 2 * SILENT_S
+# At a heal every peer offers every site. Only the newest few offers count.
+MAX_OFFERS = 3
 
 
 class State(IntEnum):
@@ -117,6 +119,15 @@ class Lateness:
             sites = sorted(self.live_sites.keys() - index.copies.keys())
             self._unheld = index.held, self.live_sites, sites
         return self._unheld[2]
+
+    def lagging_since(self, time: float, but_also: str) -> list[int]:
+        """Those that have begun to lag since then, and that peer's site if it lags at all."""
+        held, site = self._index.watermarks, self.site_of(but_also)
+        return [
+            number
+            for number in self.lacking(LAGGING_S)
+            if held.get(number, -math.inf) + LAGGING_S >= time or self.live_sites[number] == site
+        ]
 
     def awaited_from_peers(self) -> list[int]:
         """The unheld sites that a peer may hold, soon after this node's start."""
@@ -236,6 +247,9 @@ class Lateness:
             by_peer = self._offers[key].by_peer
             as_of = max(offer.as_of, by_peer[peer].as_of) if peer in leads else offer.as_of
             by_peer[peer] = _Offer(now, as_of)
+            if len(by_peer) > MAX_OFFERS:
+                others = (name for name in by_peer if name != peer)
+                del by_peer[min(others, key=lambda name: leads.get(name, 0))]
 
     def note_part(self, peer: str) -> None:
         for offers in self._offers.values():

@@ -96,6 +96,7 @@ class Omissions:
         self._awaited = defaultdict[str, int](int)
         # By when most of an earlier electorate had a later map.
         self._moved_at: dict[int, float] = {}
+        self._ended = deque[int](maxlen=16)
         voter.known_s = self._known_s
         rpc.serve(RECALL, self._serve_recall, index_nodes(rpc.topology))
 
@@ -107,7 +108,9 @@ class Omissions:
         # The same object makes the votes quick to count.
         self._lacking, now = self._lacking if lacking == self._lacking else lacking, self._now()
         is_busy = lacking or now < max(self._polled_at + BUSY_FOR_S, self._began_at + BOUND_S)
-        every_s = BUSY_EVERY_S if is_busy or not self._voter.is_upgraded() else IDLE_EVERY_S
+        is_changing = len(self._electorates) > 1 or not self._voter.is_upgraded()
+        is_sure = self._until > self._asked_at
+        every_s = BUSY_EVERY_S if is_busy or is_changing or not is_sure else IDLE_EVERY_S
         if is_new or now >= self._asked_at + every_s:
             self._canvass()
 
@@ -171,8 +174,13 @@ class Omissions:
             is_gone = sum(map(bool, map(self._rpc.topology.member, old.names))) < old.most
             if is_gone or self._until > self._moved_at.get(old.digest, math.inf) + _late(LAPSE_S):
                 self._electorates.remove(old)
+                self._moved_at.pop(old.digest, None)
+                self._ended += () if is_gone else (old.digest,)
                 # They may reach back to when that electorate still counted.
-                self._reports, self._histories, self._asked_at = {}, {}, -math.inf
+                self._histories = {
+                    n: r._replace(first=math.inf) for n, r in self._histories.items()
+                }
+                self._reports, self._asked_at = {}, -math.inf
 
     def _canvass(self) -> None:
         self._asked_at, is_mixed = self._now(), self.is_mixed()
@@ -184,8 +192,9 @@ class Omissions:
         for name in filter(self._rpc.topology.member, dict.fromkeys(names)):
             if self._awaited[name] < 2:
                 self._awaited[name] += 1
-                wanted_s = span_s if name in self._histories else math.inf
-                asked = Canvass(digests, self._lacking, wanted_s, is_mixed)
+                asked = Canvass(digests, self._lacking, span_s, is_mixed, list(self._ended))
+                if name not in self._histories:
+                    asked = asked._replace(span_s=math.inf, ended=())
                 self._rpc.runtime.spawn(self._ask(name, asked, self._asked_at), "ask for votes")
 
     async def _ask(self, name: str, asked: Canvass, asked_at: float) -> None:

@@ -50,7 +50,7 @@ class News(dict[bytes, bytes]):
         stamp_ms: int,
         floors_of: Callable[[int], tuple[int, int]],
         rank: tuple[float, float] | None,
-        owed: tuple[bytes, ...] = (),
+        owed: Collection[int] = (),
         is_of_deleted: bool = False,
     ) -> None:
         """A poll of a higher `rank` has no lower floors, for the living and for the deleted.
@@ -152,9 +152,7 @@ class Poll:
         since, left_out = self.debt
         if left_out is None or since <= self._index.stirred_at or self._is_future:
             return News(stamp_ms, self.floors, None)
-        held = left_out.keys() & self._index.copies.keys()
-        owed = [site for site in held if self.floors(site).living != self._arrived(site)]
-        return News(stamp_ms, self.floors, (since, since), tuple(map(rows.site_bytes, owed)))
+        return News(stamp_ms, self.floors, (since, since), left_out)
 
     def losses(self, project: bytes, sites: dict[int, str]) -> Revisions:
         """The sites of which some deletion may be missing, each with the latest such."""

@@ -6,7 +6,7 @@ that memory is whole.
 
 import math
 import zlib
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from itertools import chain, zip_longest
 from typing import NamedTuple
@@ -28,18 +28,19 @@ class Electorate(NamedTuple):
 
     names: tuple[str, ...]
     digest: int
+    is_of_regions: bool = False
 
     @classmethod
     def of(cls, topology: Topology) -> "Electorate":
         """The first regions with an index. In a small fleet, sites outvote the loss of those."""
         regions = (region for region in topology.index_regions() if region.has_started)
         names = list(chain.from_iterable(map(_able, regions)))
-        if len(names) < VOTERS:
+        if not (is_of_regions := len(names) >= VOTERS):
             sites = [site for site in topology.served_sites() if not site.parent]
             spread = sites[:: max(len(sites) // (VOTERS - len(names)), 1)]
             names += filter(None, chain.from_iterable(zip_longest(*map(_able, spread))))
         names = names[: (min(len(names), VOTERS) - 1) | 1]
-        return cls(tuple(names), zlib.crc32(" ".join(names).encode()))
+        return cls(tuple(names), zlib.crc32(" ".join(names).encode()), is_of_regions)
 
     @property
     def most(self) -> int:
@@ -62,6 +63,8 @@ class Canvass(NamedTuple):
     span_s: float
     # Some index node may still run 0.8.0, whose polls ask for no votes.
     is_mixed: bool
+    # Of the electorates that it has consulted to their end, and will not look back into.
+    ended: Sequence[int] = ()
 
 
 class Ballot(NamedTuple):
@@ -101,8 +104,9 @@ class Voter:
     def __init__(self, rpc: Rpc, is_upgraded: Callable[[], bool]) -> None:
         self._topology, self._now = rpc.topology, rpc.runtime.clock.monotonic
         self._check_upgrade, self._is_upgraded = is_upgraded, is_upgraded()
-        # An index node votes against the sites of which it knows better. Others vote for any.
-        self.denies: Callable[[Revisions], list[int]] = lambda _: []
+        # An index node votes against the sites of which it knows better.
+        self.denies: Callable[[Revisions], list[int]] | None = None
+        self._last_asked: dict[str, tuple[float, Revisions]] = {}
         self.known_s: Callable[[], tuple[float, float] | None] = lambda: None
         self._spells: list[_Spell] = []
         self._whole_from = self._now() if self._is_upgraded else math.inf
@@ -130,20 +134,31 @@ class Voter:
                 self._ended_at[old.digest] = self._map_changed_at
         return self._electorate
 
-    async def _serve_vote(self, _index: Identity, asked: Canvass) -> Ballot:
+    async def _serve_vote(self, index: Identity, asked: Canvass) -> Ballot:
         now, digest, lacking = self._now(), self.electorate.digest, asked.lacking
         if asked.is_mixed and not self.is_upgraded():
             self._whole_from = math.inf
         else:
             self._whole_from = min(self._whole_from, now)
-        denied = self.denies(lacking) if asked.digests[-1:] == [digest] else list(lacking)
+        denied = self.denies(lacking) if self.denies else self._unseconded(index.name, lacking)
+        denied = denied if asked.digests[-1:] == [digest] else list(lacking)
         self._cast(without(lacking, denied), now)
         self._ended_at |= dict.fromkeys(asked.digests[:-1], now)
         # Another electorate may have allowed polls then, and the asker would not hear of those.
-        others = (at for ended, at in self._ended_at.items() if ended not in asked.digests)
+        known = *asked.digests, *asked.ended
+        others = (at for ended, at in self._ended_at.items() if ended not in known)
         whole_s = min(now - max([self._whole_from, *others]), asked.span_s)
         spells = [(now - s.ended_at, s.votes) for s in self._spells if s.ended_at >= now - whole_s]
         return Ballot(digest, denied, spells, whole_s, self.known_s())
+
+    def _unseconded(self, asker: str, lacking: Revisions) -> list[int]:
+        """In a large fleet, a node with no index votes for what a second index node lacks too."""
+        self._last_asked[asker], lately = (self._now(), lacking), self._now() - 2 * SPELL_S
+        sites = set(lacking) if self._electorate.is_of_regions else set()
+        for name, (at, theirs) in self._last_asked.items():
+            if sites and name != asker and at > lately:
+                sites -= theirs.keys()
+        return sorted(sites)
 
     def _cast(self, votes: Revisions, now: float) -> None:
         spells = self._spells

@@ -31,6 +31,8 @@ from skerry.runtime.errors import Invalid, SkerryError, Unavailable
 
 # Of sites, and as many again of late projects, which can take minutes.
 MAX_PULLS_PER_PUBLISHER = 8
+# A copy waits for its turn at no more publishers than this, while one of them is sending.
+MAX_QUEUES = 3
 # At 250 ms and 1% loss a link carries 70 kB/s, so more are opened once a part has been slow. Each
 # costs its publisher a handshake, so all of its peers together open only so many.
 MAX_LINKS = 24
@@ -57,6 +59,7 @@ class Intake:
         self.polls = Polls(index, rpc.runtime.clock, self.lateness.unheld)
         # For each copy that is being pulled: from whom.
         self.pulling: dict[Key, set[Upstream]] = {}
+        self.queued: dict[Key, list[Upstream]] = {}
         # Sites heard from directly since this node last published, and those that it waits for.
         self.collected: dict[int, None] = {}
         self.awaited: set[int] = set()
@@ -82,7 +85,7 @@ class Upstream:
         self._clock: PeerClock | None = None
         # One that overtook the first answer, without which its times mean nothing.
         self._early_push: Push | None = None
-        self._renew_at = -math.inf
+        self._renew_at, self._must_compare = -math.inf, False
         # When the last subscription that was answered was asked for.
         self.answered_at = -math.inf
         self._requests, self._is_subscribing = 0, False
@@ -101,13 +104,17 @@ class Upstream:
         return self._is_subscribing and self._requests == 1
 
     def tend(self, now: float) -> None:
-        if now >= self._renew_at and not self._is_subscribing:
+        if (now >= self._renew_at or self._must_compare) and not self._is_subscribing:
             self._is_subscribing, self.asked_at = True, now
             self._requests += 1
             self._runtime.spawn(self._subscribe(), "subscribe to listing updates")
 
     def renew_now(self) -> None:
         self._renew_at = -math.inf
+
+    def compare_now(self) -> None:
+        """Only the sites that have begun to lag, as hundreds may have been silent for long."""
+        self._must_compare = True
 
     def notice_run(self, run: int) -> None:
         """A publisher that has restarted has forgotten its subscribers."""
@@ -140,8 +147,12 @@ class Upstream:
 
     async def _subscribe(self) -> None:
         intake, asked_at = self._intake, self._now()
+        lateness, is_whole, self._must_compare = intake.lateness, asked_at >= self._renew_at, False
         if self._only_site is None:
-            lacking = intake.lateness.lacking(LAGGING_S)
+            is_whole = is_whole or lateness.cut_off_at(SILENT_S) > self.answered_at - ROUND_S
+            lacking = lateness.lacking(LAGGING_S)
+            if not is_whole:
+                lacking = lateness.lagging_since(self.answered_at - ROUND_S, self.publisher)
             request = Subscribe(intake.run, lacking, takes_quiet=True)
         else:
             due_at = intake.beat_at - MARGIN_S - min(self._shortest_trip_s, ROUND_S / 2)
@@ -159,7 +170,7 @@ class Upstream:
                 self.introduced_at = self._now()
             self.is_busy = reply.is_busy
             self.answered_at = asked_at
-            self._take_reply(request, reply, asked_at)
+            self._take_reply(request, reply, asked_at, is_whole)
             for offer in self._admit(reply.run, reply.offers):
                 self._take(offer)
             if early := self._early_push:
@@ -167,19 +178,22 @@ class Upstream:
                 self.receive(early)
             if self.publisher in intake.lateness.compared_at:
                 intake.lateness.compared_at[self.publisher] = asked_at
-            self._renew_at = asked_at + BOUND_S * self._runtime.random.uniform(0.8, 1)
+            if is_whole:
+                self._renew_at = asked_at + BOUND_S * self._runtime.random.uniform(0.8, 1)
         except SkerryError:
             self.renew_now()
         finally:
             self._is_subscribing = False
 
-    def _take_reply(self, request: Subscribe, reply: Subscribed, asked_at: float) -> None:
+    def _take_reply(
+        self, request: Subscribe, reply: Subscribed, asked_at: float, is_whole: bool
+    ) -> None:
         intake, site = self._intake, self._only_site
         walls = {n: span for n, span in reply.walls.items() if site in (None, n)}
         intake.time.take(walls, asked_at, is_own=site is not None)
         if site is None and reply.retirements:
             intake.polls.take_retirements(reply.retirements)
-        if site is None and reply.sure_of is not None:
+        if site is None and is_whole and reply.sure_of is not None:
             reached = dict.fromkeys(request.lacking, 0) | {o.site: o.revision for o in reply.offers}
             intake.lateness.reached[self.publisher] = Reached(asked_at, reached, set(reply.sure_of))
 
@@ -222,6 +236,10 @@ class Upstream:
         if self._only_site is None:
             self._intake.lateness.note_offer(key, offer, self.publisher)
         if key not in self._gaps:
+            queued, silent_at = self._intake.queued.setdefault(key, []), self._now() - SILENT_S
+            if len(queued) >= MAX_QUEUES and any(u.pulled_at > silent_at for u in queued):
+                return
+            queued.append(self)
             self._runtime.spawn(self._fill(key, self._gaps), "pull listing rows")
         self._gaps[key] = offer
 
@@ -240,6 +258,9 @@ class Upstream:
             self._gaps = {}
         finally:
             del gaps[key]
+            (queued := self._intake.queued[key]).remove(self)
+            if not queued:
+                del self._intake.queued[key]
 
     async def _catch_up(self, key: Key) -> None:
         pulling, held = self._intake.pulling, self._intake.index.version(*key)
