@@ -48,7 +48,7 @@ def _judge_folder(folder: Path, show: int) -> NoReturn:
 
 
 def _run_and_judge(folder: Path, settings: Settings, show: int) -> NoReturn:
-    if settings.profile == "grey" or settings.split_index:
+    if settings.profile == "grey":
         enter_own_network()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("stopped"))  # So that the lab is taken down.
     print("seed", settings.seed, flush=True)
@@ -79,9 +79,6 @@ def main() -> None:
 @_setting("hot", "Clients that churn servers at the first site, whose leader is then the target.")
 @_setting("parts", "The clients to run beside those of servers.")
 @_setting("new-region", "Regions to add with no homes, for the profile `homes`.")
-@click.option(
-    "--split-index", is_flag=True, help="Each of three regions keeps a part of the index."
-)
 def run(folder: Path, show: int, **settings: Any) -> None:
     """Record a run in FOLDER, and judge it."""
     _run_and_judge(folder, Settings(**settings), show)

@@ -25,7 +25,6 @@ from verification.record.faults.profiles import PROFILES, inflict, nemesis
 from verification.record.faults.repairs import remove_strays
 from verification.record.faults.wan import WanLab
 from verification.record.lab import Lab, need
-from verification.record.split_index import is_about_unbuilt, keepers_of_parts, split_index
 from verification.record.workload import HOSTS, host_size, now
 
 
@@ -46,7 +45,6 @@ class Settings:
     hot: int = 0
     parts: str = "nets,directory,sets,usage"
     new_region: int = 0
-    split_index: bool = False
 
     @property
     def kinds(self) -> list[str]:
@@ -90,14 +88,8 @@ async def drive(load: Load, client: ThingClient, settings: Settings) -> None:
     if "site_restore" in settings.kinds:
         await remove_strays(faults)
     await asyncio.gather(end_servers(load), end_things(client))
-    built = list(faults.members) if settings.split_index else []
-    code, out, _ = await faults.run(
-        lab.skerry, "doctor", *built, "--json", "--fleet", lab.dir / "fleet"
-    )
-    unbuilt = settings.split_index and is_about_unbuilt(out)
-    load.note(
-        op="doctor", t=now(), code=code, out=out[:20000], final=True, is_about_unbuilt=unbuilt
-    )
+    code, out, _ = await faults.run(lab.skerry, "doctor", "--json", "--fleet", lab.dir / "fleet")
+    load.note(op="doctor", t=now(), code=code, out=out[:20000], final=True)
     cpu.cancel()
 
 
@@ -132,8 +124,6 @@ def start_lab(lab: Lab, settings: Settings) -> None:
     for _ in range(settings.new_region):
         lab.do("grow", "--sites", 1, "--new-region")
         lab.read_sites()
-    if settings.split_index:
-        split_index(lab)
 
 
 def write_record(lab: Lab, path: Path, settings: Settings) -> None:
@@ -144,8 +134,6 @@ def write_record(lab: Lab, path: Path, settings: Settings) -> None:
         prepare_things(client)
         load.note(op="args", args={name: str(value) for name, value in asdict(settings).items()})
         load.note(op="hubs", parents={s["name"]: s["parent"] for s in lab.sites if s.get("parent")})
-        if settings.split_index:
-            load.note(op="parts", keepers=keepers_of_parts(lab))
         asyncio.run(drive(load, client, settings))
         for agent in lab.cluster()["agents"]:
             for line in (Path(agent["data_dir"]) / "guests.jsonl").read_text().splitlines():

@@ -33,16 +33,9 @@ def check_pages(record: Record) -> None:
                 record.flag("L3 UNKNOWN and named disagree", call, row)
             if not named and row[AGE] > call["age"]:
                 record.flag("L2 a row is older than its page says", call, row)
-            # A split index's parts are awaited after the site's own rows have been read.
-            may_wait = (
-                record.is_split
-                and "all_tenants" in call["query"]
-                and (call["op"] == "poll" or "availability_zone" not in call["query"])
-            )
             if (
                 not named
                 and row[AGE]
-                and not (may_wait and 60 <= row[AGE] <= 1000 * (call["t1"] - call["t0"]))
                 and row[SITE]
                 in (site_of(call), call["op"] != "poll" and call["query"].get("availability_zone"))
             ) and not (

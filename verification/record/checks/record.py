@@ -3,7 +3,6 @@
 import math
 import re
 from collections import Counter, defaultdict
-from zlib import crc32
 
 from verification.record.workload import HOSTS, UNSURE, Line, host_size
 
@@ -44,15 +43,8 @@ class Record:
             n: s for ns in self.meta["regions"].values() for n, s in ns.items()
         }
         self.more = next(iter(self.by["more"]), None)
-        self.is_split = any(line["args"].get("split_index") == "True" for line in self.by["args"])
         hosts = next((line["args"].get("hosts", HOSTS) for line in self.by["args"]), HOSTS)
         self.host_size = host_size(int(hosts))
-        self._keeper_of = {
-            who: line["keepers"][crc32(project.encode()) % len(line["keepers"])]
-            for line in self.by["parts"]
-            for known in (self.meta, *self.by["more"])
-            for who, project in known["projects"].items()
-        }
         # The gathering steps fill these in, before the checks that read them.
         self.launches = defaultdict(list)  # Every try of a launch, by its name.
         self.servers = {}  # What is known of each server, by its id.
@@ -159,16 +151,11 @@ class Record:
             f["group"] == group and f["backup"] <= t1 and f["t1"] >= t0 for f in self.restores
         )
 
-    def index_out(self, t0: float, t1: float, call: Line | None = None):
-        """A retired region keeps no index. If it is split, each of the others keeps one part, and
-        a tenant's call needs only its project's."""
+    def index_out(self, t0: float, t1: float):
+        """A retired region keeps no index."""
         gone = {line["region"] for line in self.by["retired"] if line["t"] <= t1}
-        keepers = [[n for n in self.meta["indexes"] if n.split("/")[0] not in gone]]
-        if self.is_split:
-            own = self._keeper_of.get(call["who"]) if call else None
-            needed = [self.groups[own]] if own else self.meta["regions"].values()
-            keepers = [nodes.keys() & keepers[0] for nodes in needed]
-        return any(all(self.is_lost(n, t0, t1) for n in part) for part in keepers)
+        keepers = (n for n in self.meta["indexes"] if n.split("/")[0] not in gone)
+        return all(self.is_lost(n, t0, t1) for n in keepers)
 
     def near_indexes_out(self, t0: float, t1: float):
         """An endpoint may give up after two regions, though a third answers."""

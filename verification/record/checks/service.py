@@ -64,7 +64,7 @@ def check_service(record: Record) -> None:
             if not (
                 record.is_away(site, t0, t1)
                 or (record.is_cut(door, t0, t1) and site != door)
-                or (record.index_out(t0, t1, call) and site != door)
+                or (record.index_out(t0, t1) and site != door)
             ):
                 record.flag(
                     "note: "
@@ -102,7 +102,7 @@ def check_service(record: Record) -> None:
             op in ("launch", "limit", "reserve", "reserves", "use", "revoke", "members")
             or call.get("verb") == "resize"
         ):
-            ok = far or anyone or (record.index_out(t0, t1, call) and op in ("use", "members"))
+            ok = far or anyone or (record.index_out(t0, t1) and op in ("use", "members"))
             if op == "reserve" and status == 504 and not ok:
                 ok = any(
                     is_bound(record, {**call, "site": None}, unit)
@@ -128,10 +128,10 @@ def check_service(record: Record) -> None:
                 record.flag("note: a launch with no limit was refused", call)
         elif op in ("list", "poll", "truth", "ports"):
             ok = (
-                far or (op == "poll" and home != door and record.index_out(t0, t1, call))
+                far or (op == "poll" and home != door and record.index_out(t0, t1))
                 if home
                 else record.is_cut(door, t0, t1)
-                or record.index_out(t0, t1, call)
+                or record.index_out(t0, t1)
                 or (anyone and "complete" in call.get("query", {}))
             )
             ok = ok or (op == "poll" and record.had_wrong_clock(call["node"], call["t0"], t1))
@@ -183,7 +183,7 @@ def check_recovery(record: Record) -> None:
     if record.by["emptied"][0]["left"]:
         record.flag("S11/T4 servers could not be deleted at the end", record.by["emptied"][0])
     for doctor in record.by["doctor"]:
-        if doctor["final"] and doctor["code"] and not doctor.get("is_about_unbuilt"):
+        if doctor["final"] and doctor["code"]:
             record.flag("T4/M2 the doctor is not content at the end", doctor)
     for trouble in record.by["trouble"]:
         record.flag("D7/T4 a group did not mend, or a process did not start", trouble)
@@ -237,7 +237,7 @@ def check_service_of_things(record: Record) -> None:
         else:
             ok = (status != 429 or "took all the time" in msg) and (
                 not record.is_calm(t0, t1)
-                or record.index_out(t0, t1, call)
+                or record.index_out(t0, t1)
                 or any(record.rebooted(g, t0, t1) for g in record.meta["regions"])
             )
         is_crowded = (

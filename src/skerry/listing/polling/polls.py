@@ -152,7 +152,7 @@ class Poll:
         since, left_out = self.debt
         if left_out is None or since <= self._index.stirred_at or self._is_future:
             return News(stamp_ms, self.floors, None)
-        return News(stamp_ms, self.floors, (since, since), left_out)
+        return News(stamp_ms, self.floors, (since, since), left_out.keys() & self._index.copies)
 
     def losses(self, project: bytes, sites: dict[int, str]) -> Revisions:
         """The sites of which some deletion may be missing, each with the latest such."""
