@@ -43,6 +43,7 @@ The marks had the same gap for sites.
 
 - **Every change of the voters left a gap.** A voter vouched for no time before an asker last named the old electorate, even to the asker that had seen it out. Polls were then long, or got 400, and lost nothing. The model checks only safety.
   An asker now names the electorates that it has consulted to their end.
+- **An index node crashed after a gap,** in one simulator seed. It counted the votes of the gap's last moment, for which too few voters could vouch. The next step counts that moment anyway.
 - **A slow node still made polls long.** The nine voters with no index voted for whatever it asked, and a reader that had heard just 14 voters could not rule its wish out. In a large fleet they now wait for a second index node to ask the same.
 
 ## Beside 0.8.0

@@ -1,10 +1,11 @@
 """No region is needed for polls, and an index that may lack a notice lists everything."""
 
+import math
 from collections import Counter
 
 import pytest
 
-from skerry.listing.polling.omissions import Omissions
+from skerry.listing.polling.omissions import Omissions, _Report
 from skerry.listing.polling.voters import Electorate
 from skerry.mapper import replace
 from skerry.net.topology import Topology
@@ -217,3 +218,17 @@ def test_a_poller_loses_nothing_while_the_voters_change(make_fleet):
     seldom.poll().expect(200)
     assert poller.seen[doomed] == "DELETED"
     assert seldom.seen[doomed] == "DELETED" and idle not in seldom.seen
+
+
+def test_a_gap_is_passed_though_the_voters_vouch_from_different_times(make_fleet):
+    fleet = make_fleet(sites=3, replicas=1)
+    fleet.world.run_for(10)
+    node = fleet["region-01/node-1"]
+    known = node.program.listing.collection.omissions
+    (electorate,), begun = known._electorates, known._until + 10
+    known._reports = {
+        name: _Report(begun + n, begun + n + 0.5, electorate.digest, [(math.inf, {n: 1})])
+        for n, name in enumerate(electorate.names)
+    }
+    node.call(known._learn_onward)
+    assert known._since == known._until > begun

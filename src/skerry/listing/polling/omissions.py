@@ -267,7 +267,6 @@ class Omissions:
             self._since = self._until = last
             self._histories = {name: r for name, r in self._histories.items() if r.last >= last}
             self._has_new_history, self._began_at = True, self._now()
-            self._note(later, last, last)
 
     def _learn_backward(self) -> None:
         joining = {name: r for name, r in self._histories.items() if r.last >= self._since}
@@ -298,6 +297,7 @@ class Omissions:
             for electorate in self._electorates:
                 heard = filter(None, map(reports.get, electorate.names))
                 votes = [r.votes_from(start) for r in heard if r.first <= start and r.last >= last]
+                assert len(votes) >= electorate.most, "a time was taken as known on the word of few"
                 # The voters that are not heard may have voted for anything.
                 for site, revision in _agreed(votes, len(votes) - electorate.most + 1).items():
                     marks[site].append((end, revision))
