@@ -7,6 +7,8 @@ from contextlib import AbstractContextManager, ExitStack, contextmanager
 from types import ModuleType
 from unittest.mock import patch
 
+from skerry.recovery.deposits.trustee import _doubted
+
 SMALL_VALUES: dict[str, tuple[float, ...]] = {
     "store.compaction.MIN_LOG_FILE_BYTES": (600, 3000),
     "store.compaction.FLOOD_GROWTH": (1,),
@@ -32,7 +34,7 @@ SMALL_VALUES: dict[str, tuple[float, ...]] = {
     "runtime.batches.BATCH_BYTES": (1, 1500),
     "net.mesh.MAX_PEERS": (0,),
     "directory.trimming.ROUND_S": (0.5, 3.0),
-    "recovery.deposits.trustee.PAGE_BYTES": (300,),
+    "recovery.deposits.trustee.PAGE_BYTES": (3000,),
     "recovery.deposits.service.REVIEW_EVERY_S": (0.5, 3.0),
     "store.forwarding.UNPACED_BURST": (0, 1),
     "store.forwarding.PACE_S": (0.02,),
@@ -65,8 +67,10 @@ def shipped_sizes() -> Iterator[None]:
 
 
 def deposits_lost() -> AbstractContextManager[object]:
-    """A region that goes back finds no copy at its trustees, as if they had all gone back too."""
-    return patch.object(*_place("recovery.deposits.taking_back.fullest_copy"), lambda _: None)
+    """A region that goes back finds no copy that counts, as if its trustees had lost power too."""
+    module, name = _place("recovery.deposits.taking_back.if_sealed")
+    if_sealed = getattr(module, name)
+    return patch.object(module, name, lambda *shown: _doubted(if_sealed(*shown)))
 
 
 @contextmanager

@@ -22,7 +22,7 @@ Those sites now answer 503 to reads of the project's groups, even their own serv
 **Cost.** A site that is two edits behind drops a deleted rule before it has the rule that replaces it, so it can refuse new connections until the plan comes.
 A site that stays behind for a second makes one more small call to the region.
 
-**Still open.** If no site got the plan, added rules and other edits, such as a network's `admin_state_up`, wait for the region, and reads get 503.
+**If no site had the plan,** added rules and other edits waited for the region. But three trustees have stored it, so sites now ask those first, and they lend from their deposits.
 
 **Test.** `test_a_deleted_rule_leaves_every_site_though_its_region_dies` in `tests/networks/test_deletions_in_faults.py`, and `tests/networks/test_lent_plans.py`.
-What is still open is expected to fail in `tests/networks/test_open_reads.py`.
+That last case is in `tests/networks/test_open_reads.py`.

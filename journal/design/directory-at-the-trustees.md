@@ -1,16 +1,16 @@
 # A region shows nothing until its trustees have it
 
-**Decision.** The gate is safe, and is to be built. But readers will not copy between trustees, as was first proposed. The home deposits a signed
-**mark** of how far it is confirmed, and a reader believes any one mark. None of this is built yet, so the keepers stay.
+**Decision.** A home's change waits in a queue, which is deposited, and enters its log only once three trustees have it. The home then deposits a signed
+**mark** of how far it is confirmed, and a reader believes any one mark. Readers do not copy between trustees, as was first proposed.
 
-**Result.** `verification/homes/gate.pml` holds with either way of reading, in searches of up to 4.1 million states, and each of its 14 planted faults
-breaks it. Only marks keep an acknowledged change readable while a restore is under way.
+**Result.** A site stores one version of a record and no signed batch, and takes no part in confirming. Three known wrong answers are gone.
+`verification/homes/gate.pml` holds in searches of up to 4.1 million states, and each of its 14 planted faults breaks it.
 
 ## The problem
 
-A region publishes a change before it is safe, and has two systems for making it safe. The directory has keepers, and ledgers and plans have
-[trustees](deposits.md). So a site stores two versions of a record, and an edit passes through five waits. 49 entries of `journal/bugs` come from that.
-Three known issues are left: a site can show an old record that another has replaced, a change of networks waits for its dead region, and a restore that gives up sites can revive an image.
+A region published a change before it was safe, and had two systems for making it safe. The directory had keepers, and ledgers and plans had
+[trustees](deposits.md). So a site stored two versions of a record, and an edit passed through five waits. 49 entries of `journal/bugs` come from that.
+A site could show an old record that another had replaced, a change of networks waited for its dead region, and a restore that gave up sites could revive an image.
 
 ## What the model checks
 
@@ -61,13 +61,43 @@ The proposal said only that a reader copies "unless they are fenced". The last r
 
 Marks cost an edit one more round trip, and it takes four to six today. A mark is one more deposited row, so it needs no new protocol.
 
-## What the model leaves out
+## How it is built
 
-- A log keeps only the last change to each record. So the home must keep each replaced entry until its successor is marked, as `ReplacedEntry` does today.
-- A seal covers a whole copy, and a reader wants only its end. So a mark must also sign the entries since the last one. That is today's signed batch, made once by the home and stored by five sites.
-- An heir's own log, and rival heirs, which `handover.pml` has. When the set changes, a restored home only finds its log.
-- With three trustees, a change outlives the home and one of them. Today an ended token outlives the home and all its keepers, as it waits for another region or for many sites.
-  **So a change that ends access must still wait for one other region,** or in a fleet of one region for every trustee that answers. That is much less than `spreading.py`.
+| Part | Choice | The other options |
+|---|---|---|
+| The gate (`gate.py`) | The *new* entry waits in `OwnEntry`, and the log is only what is confirmed. So the feed, the stamps and every reader know nothing of confirmation. | Keeping the *replaced* entry needs a second reading of the log, and room for it in a large cascade. A frozen view is lost with its leader. |
+| The deposit | `OwnEntry` is a table of its own, keyed by sequence. A deposit from 0.8.0 gains it by ordinary changes, and a trustee can read a range of it. | A filter on `LogEntry` needs every trustee refilled once, at a moment that no leader knows. |
+| The map | Each transaction leaves 256 sequences free before it. A change of the map takes the next free one, and so overtakes the queue in the same log. | A lane with its own cursor changes every question of the feed. |
+| The mark (`marks.py`) | One signature covers digests of a few tails of the log, each up to 16 times the next. They are the seals' products, so replacing an old entry costs one multiplication. | A signature on each entry shows no trimmed deletion, and must be made again when a node is revoked. A hash chain breaks at each compaction. |
+| Ended access | It waits for every trustee that answers, for at most 2 s. From five regions on, those stand in five areas. | Waiting for another region as well would keep `spreading.py`. |
+| The rate (`pacing.py`) | A region copies every log, so it counts the fleet's changes itself, and refuses above 500 a second. | A fixed share is two a second at 250 regions, which one tenant's Terraform exceeds. |
+
+## Measured
+
+`python -m benchmarks.directory_changes --regions 12 --seconds 4`, at 100 projects a second, once each on a shared machine. It leaves out the endpoint, whose confirming was the larger part of the old cost.
+
+| A leader, beyond its idle work | Before | The gate, with packed answers |
+|---|---|---|
+| A site: CPU ms a second; kB received | 8.4; 60 | 6.6; 20 |
+| A trustee of several of those regions | 11.7; 77 | 12.6; 121 |
+| A region | 44; 95 | 70; 50 |
+
+Packing by itself, which compresses an answer once for all who ask, took a region from 98 kB to 50 and cost it about 5 ms.
+A region's deposits grow with its own changes, so they are a twentieth of this among 250 regions.
+
+## What it costs
+
+- A change needs three of five trustees, where half of the keepers or any other region would do. Two sites of four that fail within 20 s of each other stop it.
+- A new project takes one more round trip, as its mark follows its ledger. A change reaches other sites one round trip later.
+- A restore needs all but one trustee before the directory serves. After a power cut of the whole fleet no copy counts, and one dead site would have frozen it.
+  So the region now salvages once every trustee has answered, or all but one if all of those lost power. Rights are still counted at every site.
+- During an upgrade, a new site shows what a region of 0.8.0 has yet to confirm, unless the regions go first.
+
+## What stays, and why
+
+- **Previews.** They have nothing to do with confirming. They bring ended access ahead of a backlog, as after a long cut, and no rate for the fleet bounds that.
+- **The search of the sites** (`taking_back.py`, `giving_back.py`). A deposit from 0.8.0 has no directory, and the map may be ahead of any deposit. With a whole copy, the search waits for no site.
+- **Keepers,** for the lease, which their polls renew at no cost.
 
 ## Wrong guesses
 
@@ -75,10 +105,14 @@ Marks cost an edit one more round trip, and it takes four to six today. A mark i
 - Three planted faults passed at first. One check could never fire, as a step that did nothing was always possible. Two got past a site that ignored a source behind its cursor. The model now asserts there too.
 - Searches with five sites ran out of memory, because a step could block half-way. Fixing that cut one from 667,939 states to 16,451.
 
-## The steps to build
+- An heir's record of the map overtook the entry that began its new term, and every copy dropped it as a former home's. The simulator found that in its first seed.
+- I let networks be salvaged before the directory, which judges them. A router was lost.
+- I first salvaged as soon as two trustees doubted their copies. An existing test showed the change that only those two and a cut site had.
+- With no bound on the queue, a slow trustee made every edit end in 504 and take effect later. A home now refuses behind 16 old changes.
 
-1. Deposit `LogEntry`, `ReplacedEntry`, `LogPosition` and `NameClaim` of the home's own log. They share tables with the other homes' logs, so `Deposits.add` needs a filter. Measure a trustee's first copy with 50,000 projects.
-2. Let the home set its `confirmed` from `Deposits.when_stored`, and answer an edit after its mark. `copied.py` and `confirming.py` go.
-3. Serve the beat and reads only up to the mark, with the map in a lane of its own. Sites then keep one version, and `unconfirmed.py` goes. Regions must be upgraded first.
-4. Read a silent home's marks at its trustees, in place of `passing_on.py` and sites' signed batches.
-5. Restore and re-home from the fullest copy. `giving_back.py` and most of `taking_back.py` go, and with them the code for 0.6.0 in `migration.py`, `new_kinds.py`, `passed_over.py` and `rereading.py`.
+## What is left
+
+- A copy that is sealed during a recount names no trustees. So a second loss while a dead site holds that recount up leaves the directory waiting for that site.
+- Once no fleet can have 0.8.0's deposits, the search of the sites can go, with `--trust`. The map must then come from the operator alone.
+- `NameClaim` is not deposited, so a region that reboots still waits for every other region.
+- Trustees are the first sites of the nearest regions, so a few sites serve five regions each and most serve none.

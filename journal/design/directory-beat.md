@@ -94,10 +94,7 @@ So a quiet fleet of two sites sends six more messages a second ([the ceilings](c
 
 ## What is left
 
-- A home takes changes as fast as they come. It should answer 429 beyond its share of a rate for the fleet, once a run of 1,000 sites has shown that rate.
-- Every site keeps up to 256 KiB of signed batches for each region, which is 64 MB at 250 regions. The gate ends that.
 - While a region is behind a backlog, its sites read the home too, in a fleet of up to 200 sites. That drained a backlog 1.7 times as fast, but loads the home.
-- A site still takes part in confirming each change, which is most of a new project's cost. The gate ends that.
 - At 5,000 sites a region's node sends 2.4 times the bytes that it does at 300, and the target is 2. Ages in whole milliseconds would shorten its 30 answers a second.
 - A stamp could ride on the next heartbeat of its region, which would save its four to eight messages.
 - `beside_0_8.py` goes once no fleet can have a node of 0.8.0.

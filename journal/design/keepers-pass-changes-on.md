@@ -1,5 +1,7 @@
 # A silent home's keepers pass its changes on, under a region's signature
 
+**Superseded** by [the gate at the trustees](directory-at-the-trustees.md).
+
 **Decision.** A home's keepers are the sites where its nodes stand. A region signs each batch of that home's log that it sends to them, and they store
 the last 4 MiB. A group that has had no word from the home for 2.5 s asks them for the confirmed batches that it lacks
 (`directory/signed_batches.py`, `directory/passing_on.py`).

@@ -1,5 +1,7 @@
 # A site acts on a directory change at once, and shows it once it is confirmed
 
+**Superseded** by [the gate at the trustees](directory-at-the-trustees.md).
+
 **Decision.** Each home notes how far its log is [safely copied](confirm-once-copied.md), and every batch carries that sequence. A site that
 applies a later entry keeps what the entry replaced. Reads are answered from the confirmed state. Tokens, logins and launches go by the newest,
 and a 401 that only an unconfirmed change would cause becomes a 503.

@@ -12,7 +12,7 @@ from skerry.agent.fake import FakeHypervisor
 from skerry.compute.claims import hosts_of
 from skerry.compute.steps.stage import is_awaited
 from skerry.mapper.keys import pack
-from skerry.models.directory import Flavor, Former
+from skerry.models.directory import Flavor
 from skerry.models.restores import UNHEARD_HOST
 from skerry.models.server_sets import ServerSet
 from skerry.models.servers import Server
@@ -126,11 +126,6 @@ class SetSteps:
         return [s for s in living if s.site == site and s.in_set and s.in_set.id == set_id]
 
     def _copies(self, server: Server, set_id: str) -> list[ServerSet]:
-        """The site's latest, and any that an unconfirmed change has replaced."""
-        values = self._logs[server.site].values
         key = ServerSet.schema.primary.prefix + pack((set_id,))
-        former = Former.schema.primary.prefix + pack((key,))
-        rows = [
-            Former.schema.decode(v).value for k, v in values.items() if v and k.startswith(former)
-        ]
-        return [ServerSet.schema.decode(row) for row in (values.get(key), *rows) if row]
+        row = self._logs[server.site].values.get(key)
+        return [ServerSet.schema.decode(row)] if row else []

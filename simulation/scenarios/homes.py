@@ -25,7 +25,6 @@ from simulation.scenarios.fleet import STRAGGLERS_S
 from simulation.scenarios.load import NOT_SERVED, Load
 from simulation.world import World
 from skerry.directory import log as directory_log
-from skerry.directory.unconfirmed import confirmed_state
 from skerry.mapper import Homes, Reader
 from skerry.models.directory import KeyPair, Project
 from skerry.models.moves import Handover
@@ -182,7 +181,7 @@ class _Racers:
     def _copies(self, regions: list[str]) -> tuple[list[Homes], list[Reader]]:
         sites = self._fleet.sites
         nodes = [self._fleet.leader(name).program.homes for name in sites + regions]
-        return nodes, [confirmed_state(n) if n.group in sites else n.local for n in nodes]
+        return nodes, [node.local for node in nodes]
 
     def _check_servers(self, servers: list[Server]) -> None:
         counts = Counter(server.project_id for server in servers)

@@ -9,7 +9,7 @@ import pytest
 from simulation.scenarios.homes import KEY_PAIRS, PUBLIC_KEY
 from simulation.world.network import SimulatedNetwork
 from skerry.directory import beat, feed, permits
-from skerry.directory.beat import BEAT, Step, grid
+from skerry.directory.beat import BEAT, FeedSource, Step, grid
 from skerry.directory.dating import Dates
 from skerry.directory.log import position
 from skerry.directory.standing import Standing
@@ -222,10 +222,14 @@ def test_a_site_takes_changes_to_many_logs_once_a_beat(fleet, calls, monkeypatch
 
 def test_in_a_large_fleet_only_regions_search_for_a_dead_home(fleet, calls, monkeypatch):
     monkeypatch.setattr(feed, "MOST_SITES_THAT_SEARCH", 8)
-    tenant = tenants_of(fleet, FAR, 1)[0].at(keeper := fleet.sites[-1])
+    tenant = tenants_of(fleet, FAR, 1)[0].at(fleet.sites[-1])
     fleet.world.run_for(5)
-    others = [n.name for group in fleet.groups.keys() - {FAR, keeper} for n in fleet.nodes(group)]
-    fleet.world.internet.partition([node.name for node in fleet.nodes(FAR)], others)
+
+    async def unless_far(source, *question, read=FeedSource._read):
+        await asyncio.sleep(60 * (source._homes.group == FAR))
+        return await read(source, *question)
+
+    monkeypatch.setattr(FeedSource, "_read", unless_far)
     tenant.post(KEY_PAIRS, {"keypair": {"name": "last", "public_key": PUBLIC_KEY}}).expect(201)
     kill(fleet, FAR)
     calls.clear()

@@ -47,6 +47,7 @@ def test_a_deleted_projects_trusts_go_though_no_transaction_holds_them(
     monkeypatch.setattr(transactions, "MAX_TRANSACTION_BYTES", 20_000)
     monkeypatch.setattr(rules, "MAX_CASUALTIES", 8)
     monkeypatch.setattr("skerry.runtime.batches.BATCH_BYTES", 4000)
+    monkeypatch.setattr("skerry.directory.log.MAX_BATCH_ENTRIES", 20)
     wide.admin.delete(f"{V3}/projects/{host.project_id}").expect(204)
     assert wide.admin.get(trusts.TRUSTS).json["trusts"] == []
     wide.world.run_for(15)

@@ -100,12 +100,12 @@ def test_access_ends_without_its_home_and_no_old_token_returns_with_it(fleet, wh
 
 
 @pytest.mark.parametrize("what", CHANGES)
-@pytest.mark.parametrize("hears_keepers", [False, True])
+@pytest.mark.parametrize("hears_trustees", [False, True])
 def test_a_home_that_hears_late_of_an_ending_does_not_undo_what_was_given_since(
-    fleet, monkeypatch, what, hears_keepers
+    fleet, monkeypatch, what, hears_trustees
 ):
-    if not hears_keepers:
-        monkeypatch.setattr("skerry.directory.passing_on.BATCHES_AT_ONCE", 0)
+    if not hears_trustees:
+        monkeypatch.setattr("skerry.directory.marks.is_genuine", lambda *_: False)
     lose_home(fleet, "cut")
     CHANGES[what](fleet, False).expect(200, 204)
     fleet.heal()
@@ -113,7 +113,7 @@ def test_a_home_that_hears_late_of_an_ending_does_not_undo_what_was_given_since(
     fleet.world.internet.partition(names[0] + names[1], names[2])
     fleet.world.run_for(20)
     CHANGES[what](fleet, True).expect(200, 204)
-    assert bool(fleet.leader(HOME).program.homes.local.query(Ending).first()) == hears_keepers
+    assert bool(fleet.leader(HOME).program.homes.local.query(Ending).first()) == hears_trustees
     bring_home_back(fleet)
     log_in(fleet).expect(201)
     assert statuses(fleet, fleet.thief, fleet.sites) == {401}

@@ -1,18 +1,21 @@
 """A revocation holds everywhere within 5 s, though its region fails as soon as it has answered."""
 
+import asyncio
 import math
 
 import pytest
 
-from skerry.directory import feed, spreading
+from skerry.directory import feed
+from skerry.directory.beat import FeedSource
 from skerry.directory.ending_editor import HOME_PATIENCE_S, SPREADS_WITHIN_S
-from skerry.directory.procedures import APPLY, COPY_NOW
-from skerry.directory.spreading import COPY_WITHIN_S, SILENCE_S
+from skerry.directory.gate import EVERY_TRUSTEE_WITHIN_S
+from skerry.directory.procedures import APPLY
 from skerry.runtime.errors import Overloaded
 from tests.directory.test_late_changes import BOUND_S, FLAVORS, V3, statuses, tenants_of
 
 HOME, OTHER = "region-02", "region-01"
 USUAL_S = 0.3
+SILENCE_S, COPY_WITHIN_S = EVERY_TRUSTEE_WITHIN_S, 4.0
 
 
 def revoke(client):
@@ -204,7 +207,7 @@ def test_a_site_that_the_home_gave_up_on_learns_from_other_sites(make_fleet, how
     if how == "stalls":
         fleet.cut("site-006")
     else:
-        refuse_copies(fleet, "site-006", COPY_WITHIN_S + 1)
+        refuse_copies(fleet, "site-006", 1 + USUAL_S)  # Until a second after the answer.
     revoke(leaver)
     lose(fleet, OTHER, and_keepers=and_keepers)
     fleet.heal()
@@ -213,56 +216,14 @@ def test_a_site_that_the_home_gave_up_on_learns_from_other_sites(make_fleet, how
 
 
 @pytest.mark.parametrize("and_keepers", [False, True])
-def test_a_revocation_outlives_its_home_and_the_region_that_copied_it(make_fleet, and_keepers):
+def test_a_revocation_outlives_every_region_though_no_feed_has_run(
+    make_fleet, monkeypatch, and_keepers
+):
     fleet = make_fleet(sites=12, regions=2, replicas=1, hosts=1)
-    leaver = tenants_of(fleet, HOME, 1)[0].at(entry := fleet.sites[-1])
+    leaver = tenants_of(fleet, HOME, 1)[0].at(fleet.sites[-1])
     fleet.world.run_for(5)
-    deaf = set(fleet.sites) - {entry, *fleet.groups[HOME].housing}
-    sources = [node.name for region in fleet.regions for node in fleet.nodes(region)]
-    fleet.world.internet.block(
-        sources, [n.name for site in sorted(deaf) for n in fleet.nodes(site)]
-    )
+    monkeypatch.setattr(FeedSource, "_read", lambda *_: asyncio.Event().wait())
     revoke(leaver)
     lose(fleet, HOME, OTHER, and_keepers=and_keepers)
     fleet.world.run_for(BOUND_S)
     assert honouring(fleet, leaver) == []
-
-
-def forget(nodes, *methods):
-    """As 0.6.0, which lacks them."""
-    for node in nodes:
-        for method in methods:
-            calls, writes = node.program.homes.rpc._calls, node.program.store._writes
-            del (calls if method in calls else writes)[method]
-
-
-@pytest.mark.parametrize("old", ["the sites", "the followers", "the leader", "the home"])
-def test_a_revocation_outlives_the_only_region_in_a_half_upgraded_fleet(make_fleet, old):
-    fleet = make_fleet(sites=6, regions=1)
-    if old == "the sites":
-        forget([n for site in fleet.sites[1:] for n in fleet.nodes(site)], COPY_NOW.name)
-    else:
-        nodes = {"the leader": [fleet.leader(OTHER)], "the followers": fleet.followers(OTHER)}
-        forget(nodes.get(old, fleet.nodes(OTHER)), "directory.spread", "directory.can_spread")
-    leaver = revoke_unheard(fleet, OTHER)
-    kill(fleet, OTHER)
-    fleet.world.run_for(BOUND_S)
-    assert 200 not in statuses(fleet, leaver)
-
-
-@pytest.mark.parametrize("is_old", [False, True])
-def test_no_site_is_hurried_while_another_region_copies(make_fleet, monkeypatch, is_old):
-    """With the head start that regions get among 300 sites. One of 0.6.0 copies by its feed."""
-    monkeypatch.setattr(spreading, "HEAD_START_S_A_SITE", spreading.HEAD_START_S_A_SITE * 300 / 6)
-    fleet = make_fleet(sites=6, regions=2)
-    hurried, hurry = set(), spreading.Spreader._hurry
-
-    async def note(self, group):
-        hurried.add(group)
-        return await hurry(self, group)
-
-    monkeypatch.setattr(spreading.Spreader, "_hurry", note)
-    forget(fleet.nodes(OTHER) if is_old else [], COPY_NOW.name)
-    revoke_unheard(fleet)
-    fleet.world.run_for(BOUND_S)
-    assert OTHER in hurried and hurried.isdisjoint(fleet.sites)

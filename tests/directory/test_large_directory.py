@@ -7,7 +7,7 @@ import pytest
 from benchmarks import large_directory as large
 from skerry.compute.agents.images import STAGE
 from skerry.compute.site.admin_calls import Signed
-from skerry.directory import log, sweeping, trimming, unconfirmed
+from skerry.directory import log, marks, sweeping, trimming
 from skerry.mapper import homes
 from skerry.models.directory import KeyPair, Project
 from skerry.monitoring.headroom import headroom_at
@@ -23,7 +23,7 @@ def filled(make_fleet, monkeypatch):
     monkeypatch.setattr(homes, "MAX_ROWS_SCANNED", BOUND)
     monkeypatch.setattr(trimming, "ROUND_S", 10.0)
     monkeypatch.setattr(sweeping, "PAGE_RECORDS", 40)
-    monkeypatch.setattr(unconfirmed, "MAX_RELEASED", 40)
+    monkeypatch.setattr(marks, "ENTRIES_A_STEP", 20)
     monkeypatch.setattr(log, "MAX_BATCH_ENTRIES", 40)
     monkeypatch.setattr(log, "MAX_PREVIEW_SCAN", 40)
     monkeypatch.setattr(trustee, "PAGE_BYTES", 4000)

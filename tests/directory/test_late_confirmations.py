@@ -5,7 +5,7 @@ import pytest
 from simulation.fleet import PASSWORD
 from skerry.directory import ending_editor, log
 from skerry.directory.placement import home_of
-from tests.quota.test_restored_ledgers import stall_feeds
+from skerry.recovery.deposits.sender import Sender
 from tests.quota.test_restored_projects import REGION, by_restore
 
 USERS, SITE = "/identity/v3/users", "site-008"
@@ -40,11 +40,12 @@ def test_a_change_is_confirmed_only_if_the_restore_kept_it(
     user = next(each for each in users if home_of(home.topology, each.user_id).name == REGION)
     world.run_for(3)
     go_back, origin = by_restore(wide, REGION), wide.groups[REGION].number
-    before = log.position(home.local, origin)
+    before = log.end_of(home.local, origin)
     if is_lost:
-        stall_feeds(wide, monkeypatch, for_s=1.5)
+        monkeypatch.setattr(Sender, "wake", lambda _: None)
+        world.after(1.5, monkeypatch.undo)
     pending = CHANGES[change](wide.admin.at(entry), user.at(entry))
-    world.run_until(lambda: log.position(home.local, origin) != before)
+    world.run_until(lambda: log.end_of(home.local, origin) != before)
     entry.pause()
     world.run_for(0.5)
     world.after(5, entry.resume)

@@ -254,8 +254,11 @@ def test_a_region_that_is_lost_with_its_sites_is_recounted(make_fleet):
     held.check(limit=7)
 
 
-@pytest.mark.parametrize("is_trusted", [True, False])
-def test_a_rehoming_undoes_no_change_of_a_live_site_unasked(make_fleet, is_trusted):
+@pytest.mark.parametrize("is_trusted", [True, False, None])
+def test_a_rehoming_undoes_no_change_of_a_live_site_unasked(make_fleet, monkeypatch, is_trusted):
+    """With None, nobody need be asked, as that site is a trustee whose copy has the log."""
+    if is_trusted is not None:
+        monkeypatch.setattr("skerry.directory.marks.take", lambda *_, **__: asyncio.sleep(0))
     fleet = make_fleet(sites=7, regions=2, founders=2)
     absent, gone = (fleet.groups[region].housing for region in (ONE, TWO))
     (plain,) = {*fleet.sites} - {*absent, *gone}
@@ -263,9 +266,6 @@ def test_a_rehoming_undoes_no_change_of_a_live_site_unasked(make_fleet, is_trust
     path = f"{PROJECTS}/{tenant.project_id}"
     fleet.world.run_for(20)
     each_node(fleet, [ONE, *absent], "kill")
-    for number in range(80):  # More than a site keeps with a region's signature.
-        key = {"name": f"k{number}", "public_key": f"{PUBLIC_KEY} {'x' * 3800}"}
-        tenant.post(KEY_PAIRS, {"keypair": key}).expect(200, 201)
     fleet.admin.at(gone[0]).request("PATCH", path, {"project": {"enabled": False}}).expect(200)
     fleet.world.run_for(20)
     each_node(fleet, [TWO, *gone], "kill")
@@ -273,11 +273,12 @@ def test_a_rehoming_undoes_no_change_of_a_live_site_unasked(make_fleet, is_trust
     fleet.world.run_for(10)
     crew = fleet.desk.crew(lambda _: None)
     crew.patience_s = 15
-    with pytest.raises(OutcomeUnknown, match=f"{plain}.*--trust"):
-        fleet.operator.run(homes.rehome(crew, [TWO], None, gone), 60)
-    word = (gone, [plain]) if is_trusted else ([*gone, plain], [])
+    if is_trusted is not None:
+        with pytest.raises(OutcomeUnknown, match=f"{plain}.*--trust"):
+            fleet.operator.run(homes.rehome(crew, [TWO], None, gone), 60)
+    word = {True: (gone, [plain]), False: ([*gone, plain], []), None: (gone, [])}[is_trusted]
     run(fleet, homes.rehome, [TWO], None, *word)
-    assert fleet.admin.get(path).expect(200).json["project"]["enabled"] is not is_trusted
+    assert fleet.admin.get(path).expect(200).json["project"]["enabled"] is (is_trusted is False)
 
 
 def test_two_lost_regions_are_named_together(make_fleet):

@@ -1,4 +1,4 @@
-"""A group that ran the last release gets the records whose kinds that release did not know."""
+"""A group that 0.6.0 led gets the records whose kinds that release did not know."""
 
 from contextlib import contextmanager
 
@@ -6,11 +6,10 @@ import pytest
 
 from simulation.fleet import PASSWORD
 from simulation.fleet.client import COMPUTE
-from skerry.directory import copied, log, passed_over, rules, ticks
+from skerry.directory import log, rules, ticks
 from skerry.directory.placement import home_of
 from skerry.mapper import replace
 from skerry.models.directory import LogEntry, QuotaClass, Tick
-from skerry.net.rpc import Method
 from tests.directory.test_trust import FLAVORS
 from tests.quota.test_default_class import limits, new_project, set_class
 
@@ -18,8 +17,8 @@ LATE = "site-004"
 
 
 @contextmanager
-def passing_over(fleet, monkeypatch, *groups, kinds=passed_over.KINDS):
-    """As under the last release, their copies move past those kinds and store none."""
+def passing_over(fleet, monkeypatch, *groups, kinds=(Tick, QuotaClass)):
+    """As under 0.6.0, their copies move past those kinds and store none."""
     store, apply = log._store, log.apply
 
     def apply_as_then(tx, batch, *rest, **named):
@@ -99,25 +98,16 @@ def test_a_project_that_a_late_region_made_without_the_class_is_reported(fleet, 
     assert b"Set its quota" in made.expect(504).body
 
 
-@pytest.mark.parametrize("old", ["every node", "the leader"])
-def test_sites_of_the_last_release_confirm_no_quota_class(fleet, monkeypatch, old):
-    if old == "every node":
-        monkeypatch.setattr(copied, "COPY_NOW", Method[str, None]("unknown to them", str, None))
-    with passing_over(fleet, monkeypatch, *fleet.sites):
-        fleet.admin.post("/identity/v3/projects", {"project": {"name": "new"}}).expect(201)
-        set_class(fleet.admin, cores=7).expect(504)
-
-
 def test_a_site_that_passed_the_class_over_still_gives_it(make_fleet, monkeypatch):
     fleet = make_fleet(sites=10, regions=2, replicas=1, hosts=2, host_vcpus=32, index_nodes=1)
     site = "site-003"
     with passing_over(fleet, monkeypatch, site, kinds=[QuotaClass]):
         set_class(fleet.admin, instances=3, cores=5).expect(200)
-    assert fleet.leader(site).program.homes.local.get(QuotaClass, "default") is None
-    admin = fleet.admin.at(site)
-    project_id = new_project(admin, "new")
-    assert limits(admin, project_id) == (3, 5)
-    admin.delete(f"{COMPUTE}/os-quota-sets/{fleet.tenant.project_id}").expect(202)
-    assert limits(admin, fleet.tenant.project_id) == (3, 5)
+        assert fleet.leader(site).program.homes.local.get(QuotaClass, "default") is None
+        admin = fleet.admin.at(site)
+        project_id = new_project(admin, "new")
+        assert limits(admin, project_id) == (3, 5)
+        admin.delete(f"{COMPUTE}/os-quota-sets/{fleet.tenant.project_id}").expect(202)
+        assert limits(admin, fleet.tenant.project_id) == (3, 5)
     restart(fleet, *fleet.nodes(site))  # Its upgrade.
     assert limits(admin, project_id, "/defaults") == (3, 5)

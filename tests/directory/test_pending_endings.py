@@ -3,11 +3,10 @@
 import pytest
 
 from simulation.fleet.fleet import PASSWORD
-from skerry.directory import ending_editor, home, log
+from skerry.directory import ending_editor, home
 from skerry.directory.copy import Copy
 from skerry.directory.moves.heir import INHERIT, Order
 from skerry.directory.placement import home_of
-from skerry.mapper import replace
 from skerry.models.directory import Project, User
 from skerry.models.moves import Closure
 from skerry.runtime.errors import Conflict
@@ -56,54 +55,10 @@ class Scene:
 
         monkeypatch.setattr(Copy, "store", store)
 
-    def withhold_homes_confirmations(self, monkeypatch):
-        def apply(tx, batch, keep_log, is_own, apply=log.apply):
-            is_withheld = not keep_log and batch.origin == self.fleet.groups[HOME].number
-            apply(tx, replace(batch, confirmed=0) if is_withheld else batch, keep_log, is_own)
-
-        monkeypatch.setattr(log, "apply", apply)
-
 
 @pytest.fixture
 def scene(wide):
     return Scene(wide)
-
-
-@pytest.fixture
-def useless_waits(monkeypatch):
-    """Each wait returns at once. A loop that never yields would hang the simulator too."""
-    waits = iter(range(1000))
-
-    async def counted(*_):
-        assert next(waits, None) is not None, "It retries without end."
-
-    monkeypatch.setattr(Copy, "await_confirmed", counted)
-
-
-def test_a_confirmed_ending_voids_a_token_whose_role_was_never_confirmed(
-    scene, monkeypatch, useless_waits
-):
-    fleet, newcomer = scene.fleet, scene.fleet.new_tenant("newcomer")
-    fleet.world.run_for(5)
-    scene.withhold_homes_confirmations(monkeypatch)
-    role = f"{scene.project}/users/{newcomer.user_id}/roles/member"
-    scene.admin.put(role).expect(204)
-    client = scene.log_in(newcomer, scene.host)
-    scene.lose_home()
-    scene.admin.delete(role).expect(204)
-    client.get(FLAVORS).expect(401)
-
-
-@pytest.mark.parametrize("shown", ["token", "password"])
-def test_a_doubt_that_waiting_does_not_end_gets_503(scene, monkeypatch, useless_waits, shown):
-    scene.withhold_homes_confirmations(monkeypatch)
-    user = f"{V3}/users/{scene.host.user_id}"
-    scene.admin.request("PATCH", user, {"user": {"password": "another"}}).expect(200)
-    if shown == "token":
-        scene.host.get(FLAVORS).expect(503)
-    else:
-        change = {"user": {"original_password": PASSWORD, "password": "a third"}}
-        scene.fleet.anonymous.post(f"{user}/password", change).expect(503)
 
 
 EDITS_OF_NOTHING = {

@@ -1,11 +1,13 @@
 """Regions forget deletions, and a group that missed some still drops those records."""
 
+import asyncio
+
 import pytest
 
 from benchmarks import large_directory as large
 from simulation.fleet.client import COMPUTE
 from simulation.fleet.fleet import PASSWORD
-from skerry.directory import log, passing_on, sweeping, trimming
+from skerry.directory import log, sweeping, trimming
 from skerry.models.directory import Flavor, Grant, LogEntry, Project, User
 from tests.directory.test_copies import V3, create_project, name_homed_in
 from tests.directory.test_restore import back_up_then_change_then_restore, everywhere
@@ -139,7 +141,8 @@ def test_a_record_that_changed_twice_survives_a_catch_up_from_two_sources(wide, 
     for name in names[:2]:
         create_project(admin, name)
     wide.world.run_for(2 * ROUND_S + 2)
-    wide.cut(*wide.sites[4:])
+    for node in wide.nodes("region-02"):  # It falls behind.
+        node.program.tokens.copy.store = lambda *_: asyncio.Event().wait()
     create_project(admin, names[2])
     describe("third")
 
@@ -164,7 +167,8 @@ def heal_into_a_long_sweep(wide, monkeypatch, sites):
     monkeypatch.setattr(sweeping, "PAGE_RECORDS", 1)
     monkeypatch.setattr(sweeping, "PAGES_A_POLL", 2)
     monkeypatch.setattr(log, "MAX_BATCH_ENTRIES", 500)
-    monkeypatch.setattr(passing_on, "BATCHES_AT_ONCE", 0)  # Or the keepers spare it the sweep.
+    # Or the trustees give it every survivor at once.
+    monkeypatch.setattr("skerry.directory.marks.is_genuine", lambda *_: False)
     names = [name_homed_in(wide, "region-01", stem) for stem in "ab"]
     gone, kept = (wide.new_tenant(name).at(sites[-1]) for name in names)
     swept_first = (f"{number:032}" for number in range(1000))

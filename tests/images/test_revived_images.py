@@ -1,23 +1,19 @@
-"""A region's restore undoes the deletion of an image whose data its keepers have erased."""
+"""A region's restore does not undo the deletion of an image, whose data its keepers have erased."""
 
 import pytest
 
 from tests.images.test_stolen_site import Stranger
 from tests.quota.test_repair import back_up, give_up_sites, restore
 
-still_open = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/restore-revives-an-erased-image.md"
-)
 
-
-@pytest.mark.parametrize("is_deleted", [False, pytest.param(True, marks=still_open)])
+@pytest.mark.parametrize("is_deleted", [False, True])
 def test_an_image_that_is_active_after_a_restore_has_its_data(fleet, is_deleted):
     path, (region,) = f"/image/v2/images/{Stranger(fleet).image_id}", fleet.regions
     backup = back_up(fleet, region)
     if is_deleted:
         fleet.tenant.delete(path).expect(204)
     fleet.world.run_for(30)
-    give_up_sites(fleet)
+    give_up_sites(fleet, is_log_lost=False)
     restore(fleet, region, backup)
     fleet.world.run_for(60)
     shown = fleet.tenant.get(path).expect(200, 404)

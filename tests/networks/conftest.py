@@ -1,5 +1,7 @@
 import pytest
 
+from skerry.networks import lending
+from skerry.recovery.deposits.trustee import deposited
 from tests.compute.sites import Site
 from tests.networks.neutron import Neutron
 
@@ -22,3 +24,11 @@ def neutron(fleet):
 @pytest.fixture
 def stranger(fleet):
     return Neutron(fleet.new_tenant("stranger"))
+
+
+@pytest.fixture
+def no_trustee_lends():
+    """In so small a fleet every site is a trustee, and so has every plan even in a cut."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(lending, "deposited", lambda reader, _: deposited(reader, "none"))
+        yield

@@ -12,6 +12,7 @@ from skerry.networks.home import FIRST_GRANT
 from skerry.runtime.errors import Unavailable
 from tests.networks.neutron import ROOT, SSH, in_groups, on, path_of
 
+pytestmark = pytest.mark.usefixtures("no_trustee_lends")
 GROUP, FAR = "security_group", "site-004"
 
 
@@ -218,7 +219,8 @@ def test_a_site_that_is_cut_as_a_plan_begins_or_ends_goes_on(fleet, neutron, mon
     sent.result().expect(201, 204)
     fleet.world.run_for(6)
     reply = far.client.get(path_of(GROUP)).expect(200)
-    assert (far.ids(GROUP), header(reply, "unavailable-regions")) == (before, "region-01")
+    known = [each for each in before if not (only and each == only["id"])]
+    assert (far.ids(GROUP), header(reply, "unavailable-regions")) == (known, "region-01")
     fleet.heal()
     fleet.world.run_for(10)
     cut(fleet)

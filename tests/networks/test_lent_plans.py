@@ -78,6 +78,7 @@ def test_no_site_can_forge_it(fleet, neutron, miss_at_far, monkeypatch, is_garba
     fleet.tenant.at(FAR).get(path_of(GROUP)).expect(503)
 
 
+@pytest.mark.usefixtures("no_trustee_lends")
 def test_a_new_leader_knows_that_the_last_plan_was_empty(fleet, neutron, monkeypatch):
     async def hang(*_):
         await asyncio.Event().wait()
@@ -98,6 +99,7 @@ def test_a_new_leader_knows_that_the_last_plan_was_empty(fleet, neutron, monkeyp
 
 
 @pytest.mark.parametrize("has_lender", [False, True])
+@pytest.mark.usefixtures("no_trustee_lends")
 def test_hosts_drop_a_deleted_rule_even_if_no_site_has_it(
     fleet, neutron, boot, miss_at_far, has_lender
 ):
@@ -121,6 +123,7 @@ def test_hosts_drop_a_deleted_rule_even_if_no_site_has_it(
 
 
 @pytest.mark.parametrize("all_restart", [False, True])
+@pytest.mark.usefixtures("no_trustee_lends")
 def test_a_site_that_is_cut_during_a_first_edit_lists_the_former_groups(
     fleet, neutron, monkeypatch, all_restart
 ):

@@ -14,7 +14,7 @@ def and_without(trigger, entry):
     return pytest.mark.parametrize(trigger, [False, pytest.param(True, marks=mark)])
 
 
-@and_without("no_site_has_it", "plans-are-not-passed-on")
+@pytest.mark.parametrize("no_site_has_it", [False, True])
 @pytest.mark.parametrize("where", ["host", "list"])
 def test_a_confirmed_rule_is_there_though_its_region_dies(
     fleet, neutron, boot, miss_at_far, where, no_site_has_it
@@ -36,6 +36,7 @@ def test_a_confirmed_rule_is_there_though_its_region_dies(
 
 
 @and_without("at_once", "cut-site-dropped-its-plan-with-its-last-server")
+@pytest.mark.usefixtures("no_trustee_lends")
 def test_a_site_that_is_cut_after_a_projects_first_server_lists_its_groups(fleet, neutron, at_once):
     group, far = neutron.make(GROUP, name="web"), neutron.at(FAR)
     fleet.world.run_for(3)

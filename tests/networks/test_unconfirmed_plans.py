@@ -16,7 +16,7 @@ def test_a_second_delete_gets_no_404_while_the_trustees_lack_the_first(make_flee
     fleet.cut(*trustees(fleet))
     deletes = [fleet.tenant.begin("DELETE", path_of(RULE, rule)) for _ in range(2)]
     statuses = {delete.result().status for delete in deletes}
-    neutron.get(RULE, rule).expect(503)
+    neutron.get(RULE, rule).expect(200)
     go_back()
     fleet.heal()
     fleet.world.run_for(20)

@@ -72,3 +72,9 @@ def make_office(world: World) -> Iterator[Callable[..., Office]]:
             return Office(fleet, stack.enter_context(desk))
 
         yield make
+
+
+@pytest.fixture
+def no_gate(monkeypatch):
+    """As while a region has a node of 0.8.0: keepers confirm changes, and no deposit has them."""
+    monkeypatch.setattr("skerry.directory.gate.group_uses", lambda *_: False)

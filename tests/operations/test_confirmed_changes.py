@@ -8,13 +8,16 @@ import pytest
 
 from simulation.fleet.client import COMPUTE
 from simulation.fleet.fleet import PASSWORD
-from skerry.directory import migration, ticks
-from skerry.directory.copied import could_hide_a_change
+from skerry.directory import ticks
+from skerry.directory.keepers import could_hide_a_change
 from skerry.directory.taking_back import Word
 from skerry.mapper import replace
+from skerry.models.directory import Project
+from skerry.models.recovery import Trustees
 from skerry.operator.repair import removal
 from skerry.recovery import awaited
 from skerry.runtime.errors import OutcomeUnknown
+from skerry.upgrades.directory import Gap, Gaps
 from tests.api.identity.test_keystone import make_credential, use_credential
 from tests.operations.simulated import by_restore, either_way
 from tests.operations.test_going_back import (
@@ -194,7 +197,7 @@ def test_a_token_that_an_unconfirmed_change_has_ended_is_not_called_revoked(make
 
     def changes():
         admin.delete(f"{PROJECTS}/{out.project_id}/users/{out.user_id}/roles/member").expect(504)
-        revoke().expect(503)
+        revoke().expect(504)
 
     office.run(lose_while_apart(office, by_restore, [OTHER, THIRD], [SITE], changes))
     bring_back(office, SITE)
@@ -244,6 +247,7 @@ def test_another_region_confirms_while_the_regions_own_sites_are_down(make_offic
 
 
 @pytest.mark.parametrize("first_holder", ["given up", "restored"])
+@pytest.mark.usefixtures("no_gate")
 def test_the_second_holder_is_awaited_if_the_first_cannot_speak(make_office, first_holder):
     office, made = make_office(sites=5, hosts=1), []
     lose_site, behind = by_restore(office, SITE), office.fleet.sites[2:]
@@ -259,6 +263,61 @@ def test_the_second_holder_is_awaited_if_the_first_cannot_speak(make_office, fir
     assert holders_of(office, *made) == set(office.fleet.groups)
 
 
+@pytest.mark.parametrize("first_holder", ["silent", "restored"])
+def test_the_last_trustee_with_a_change_is_awaited(make_office, first_holder):
+    office, made = make_office(sites=5, hosts=1), []
+    lose_site, behind = by_restore(office, SITE), office.fleet.sites[3:]
+    repair = lose_while_apart(
+        office, by_restore, behind, [OTHER, THIRD], lambda: made.append(make_project(office))
+    )
+    office.run(lose_site()) if first_holder == "restored" else office.stop(SITE)
+    with pytest.raises(OutcomeUnknown, match=f"no answer from .*{OTHER}"):
+        office.run(repair)
+    make_project(office, at=behind[0], status=503)
+    bring_back(office, OTHER, THIRD, *[SITE] * (first_holder == "silent"))
+    assert holders_of(office, *made) == set(office.fleet.groups)
+
+
+def test_a_restore_needs_no_site_but_its_trustees(make_office):
+    office = make_office(sites=9, hosts=1)
+    others = sorted({*office.fleet.sites} - {*store_of(office).get(Trustees, REGION).sites})
+    entry, made = office.fleet.sites[5], []
+    repair = lose_while_apart(
+        office, by_restore, [], others, lambda: made.append(make_project(office, at=entry))
+    )
+    assert {*HOUSING} < {*office.run(repair).unheard} == {*others}
+    bring_back(office, *others)
+    assert holders_of(office, *made) == set(office.fleet.groups)
+
+
+@pytest.mark.parametrize("sites", [3, 5, 7])
+def test_after_a_power_cut_of_the_whole_fleet_a_dead_site_stops_no_change(make_office, sites):
+    office = make_office(sites=sites, hosts=1)
+    fleet, leaver = office.fleet, office.fleet.new_tenant("leaver")
+    dead = store_of(office).get(Trustees, REGION).sites[-1]
+    for node in (node for group in fleet.groups for node in fleet.nodes(group)):
+        node.power_off()
+    bring_back(office, *(group for group in fleet.groups if group != dead))
+    fleet.admin.delete(f"{USERS}/{leaver.user_id}").expect(204)
+    office.world.run_for(5)
+    leaver.at(OTHER).get(FLAVORS).expect(401)
+
+
+def test_a_change_of_the_map_overtakes_those_that_wait_for_a_dead_trustee(make_office):
+    office = make_office(sites=6, hosts=1)
+    first, *others = office.fleet.sites[3:]
+    office.stop(first, *others)
+    name = make_project(office, status=504)
+    office.run(removal.retire, first)
+    office.world.run_for(5)
+    assert office.fleet.leader(SITE).program.homes.topology.group(first).retired
+    assert not store_of(office, SITE).query(Project).where(name=name).first()
+    for site in others:
+        office.run(removal.retire, site)
+    office.world.run_for(10)
+    assert store_of(office, SITE).query(Project).where(name=name).first()
+
+
 def test_the_sites_where_its_nodes_stood_before_a_move_still_count(make_office):
     office = make_office(sites=5, hosts=1)
     behind, region = office.fleet.sites[2:], office.crew.group(REGION)
@@ -271,6 +330,7 @@ def test_the_sites_where_its_nodes_stood_before_a_move_still_count(make_office):
     assert could_hide_a_change(topology, topology.group(REGION), [*behind, SITE]) == set()
 
 
+@pytest.mark.usefixtures("no_gate")
 def test_a_region_that_was_lost_before_its_upgrade_had_ended_waits_for_every_site(
     make_office, monkeypatch
 ):
@@ -285,6 +345,7 @@ def test_a_region_that_was_lost_before_its_upgrade_had_ended_waits_for_every_sit
     assert office.run(repair).unheard == []
 
 
+@pytest.mark.usefixtures("no_gate")
 def test_a_site_can_be_retired_while_its_region_awaits_it(make_office, monkeypatch):
     monkeypatch.setattr(ticks.Ticker, "_run", lambda *_: asyncio.Event().wait())
     office = make_office(sites=4)
@@ -301,32 +362,13 @@ def test_a_site_can_be_retired_while_its_region_awaits_it(make_office, monkeypat
 
 def test_a_region_does_not_serve_with_a_restore_that_the_last_release_left_open(make_office):
     office = make_office()
-    gaps = (migration.Gap((SITE,)),)
+    gaps = (Gap((SITE,)),)
     origin = office.fleet.groups[REGION].number
-    write_at(
-        office, REGION, lambda tx: tx.put(migration.Gaps(origin=origin, sequence=1, gaps=gaps))
-    )
+    write_at(office, REGION, lambda tx: tx.put(Gaps(origin=origin, sequence=1, gaps=gaps)))
     office.stop(REGION), office.start(REGION)
     office.world.run_for(20)
     office.fleet.admin.post(PROJECTS, {"project": {"name": "new"}}).expect(503)
     assert "take-back" in str(office.run(lambda crew: crew.statuses(REGION)))
-
-
-@pytest.mark.parametrize("known_to", [REGION, OTHER])
-def test_nor_does_it_pass_over_that_restore_when_it_is_lost_again(
-    make_office, monkeypatch, known_to
-):
-    monkeypatch.setattr(ticks.Ticker, "_run", lambda *_: asyncio.Event().wait())
-    office = make_office()
-    origin, gaps = office.fleet.groups[REGION].number, (migration.Gap((SITE,)),)
-    left_open = migration.Gaps(origin=origin, sequence=1, gaps=gaps)
-    write_at(office, known_to, lambda tx: tx.put(left_open))
-    repair = by_restore(office, REGION)()
-    with pytest.raises(OutcomeUnknown, match=f"0.6.0 restored it without {SITE}"):
-        office.run(repair)
-    make_project(office, status=503)
-    assert office.run(repair, word=Word(given_up=(SITE,))).unheard == [SITE]
-    make_project(office)
 
 
 @pytest.mark.parametrize("are_lost", [False, True])
@@ -342,7 +384,7 @@ def test_the_operator_sees_one_list_of_who_is_awaited(make_office, monkeypatch, 
     assert waits["directory's changes"] == waits["deposits"] == (SITE, OTHER, PLAIN)
     bring_back(office, SITE, OTHER)
     waits = {wait.resource: wait.holders for wait in awaited(store_of(office))}
-    resources = ["networks and aggregates", *["deposits", "quota rights"] * are_lost]
+    resources = ["networks and aggregates", *["deposits"] * are_lost]
     assert waits == dict.fromkeys(resources, (PLAIN,))
     bring_back(office, PLAIN)
     assert awaited(store_of(office)) == []

@@ -1,15 +1,12 @@
 """A change that got 200 shows at once at its node and within 5 s elsewhere, whatever follows it."""
 
-import asyncio
-
 import pytest
 
 from simulation.fleet import COMPUTE
 from simulation.fleet.images import IMAGES
-from skerry.directory import copied, log, unconfirmed
+from skerry.directory import log
 from skerry.directory.beat import FeedSource
-from skerry.directory.copy import Copy
-from skerry.models.directory import Former, Project, ReplacedEntry
+from skerry.models.directory import KeyPair
 from skerry.runtime.batches import BATCH_BYTES
 from skerry.runtime.errors import Unavailable
 from tests.api.things import PUBLIC_KEY
@@ -35,22 +32,12 @@ async def stalled(*_):
     raise Unavailable("The feed is stalled.")
 
 
-def stall_the_homes_count(monkeypatch):
-    """The home asks its keepers only now and then, so it may miss one's last moments."""
-
-    async def never(*_):
-        await asyncio.Event().wait()
-
-    monkeypatch.setattr(copied, "_until_held", never)
-
-
 def test_an_edit_shows_at_a_node_that_had_not_heard_of_its_homes_restore(make_office, monkeypatch):
     office = make_office(sites=4)
     project = office.fleet.new_tenant("web").project_id
     repair = by_restore(office, REGION)()
     monkeypatch.setattr(FeedSource, "_read", stalled)
     office.run(repair)
-    stall_the_homes_count(monkeypatch)
     describe(office, project, "new").expect(200)
     assert described(office, project, SITE) == "new"
 
@@ -61,10 +48,9 @@ def test_a_change_shows_whole_at_its_node_though_that_takes_many_steps(make_offi
     for name in "abcdef":
         tenant.post(KEY_PAIRS, {"keypair": {"name": name}}).expect(201)
     office.world.run_for(3)
-    stall_the_homes_count(monkeypatch)
-    monkeypatch.setattr(unconfirmed, "MAX_RELEASED", 4)
+    monkeypatch.setattr(log, "MAX_BATCH_ENTRIES", 2)
     admin.delete(f"{USERS}/{tenant.user_id}").expect(204)
-    assert store_of(office, SITE).query(Former).all() == []
+    assert not store_of(office, SITE).query(KeyPair).where(user_id=tenant.user_id).all()
 
 
 def test_an_edit_shows_elsewhere_though_a_keeper_stops_right_after_it(make_office, monkeypatch):
@@ -73,7 +59,6 @@ def test_an_edit_shows_elsewhere_though_a_keeper_stops_right_after_it(make_offic
     office.stop(THIRD)
     describe(office, project, "old").expect(200)  # The next edit does not wait for that site.
     office.world.run_for(3)
-    stall_the_homes_count(monkeypatch)
     describe(office, project, "new").expect(200)
     office.stop(OTHER)
     monkeypatch.undo()
@@ -85,7 +70,6 @@ def test_so_does_a_limit(make_office, monkeypatch):
     office = make_office(sites=4)
     admin, project = office.fleet.admin, office.fleet.new_tenant("web", cores=8).project_id
     office.stop(THIRD)
-    stall_the_homes_count(monkeypatch)
     admin.set_limits(project, cores=20).expect(200)
     office.stop(OTHER)
     monkeypatch.undo()
@@ -100,7 +84,6 @@ def test_an_edit_shows_elsewhere_though_its_home_stops_with_that_keeper(make_off
     office.stop(THIRD)
     describe(office, project, "old", PLAIN).expect(200)
     office.world.run_for(3)
-    stall_the_homes_count(monkeypatch)
     monkeypatch.setattr(FeedSource, "_read", stalled)
     describe(office, project, "new", PLAIN).expect(200)
     office.stop(OTHER, REGION)
@@ -129,34 +112,6 @@ def test_an_unconfirmed_edit_hides_no_earlier_one_from_a_site_that_missed_both(
     assert described(office, project, PLAIN) == "confirmed"
     bring_back(office, OTHER)
     assert described(office, project, PLAIN) == "last"
-    assert store_of(office).query(ReplacedEntry).all() == []
-
-
-def test_word_of_a_later_edit_confirms_nothing_that_a_restore_undid(make_office, monkeypatch):
-    office = make_office(sites=4)
-    project = office.fleet.new_tenant("web").project_id
-    describe(office, project, "kept").expect(200)
-    other = office.fleet.new_tenant("other").project_id
-    lose = by_restore(office, REGION)
-    office.stop(OTHER, THIRD, PLAIN)
-    describe(office, project, "undone").expect(504)
-    office.stop(SITE)
-    repair = lose()
-    office.start(OTHER, THIRD)
-    office.run(repair)
-    store = Copy.store
-
-    async def store_no_entries_at_that_site(copy, batches, adopts=False):
-        if copy._group.name == SITE and any(batch.after for batch in batches):
-            await stalled()
-        await store(copy, batches, adopts)
-
-    monkeypatch.setattr(Copy, "store", store_no_entries_at_that_site)
-    bring_back(office, SITE)
-    describe(office, other, "later", OTHER).expect(200)
-    office.world.run_for(3)
-    shown = unconfirmed.confirmed(store_of(office, SITE), Project, project)
-    assert shown.description == "kept"
 
 
 @pytest.mark.parametrize("batch_entries", [500, 1], ids=["at once", "one by one"])
@@ -164,7 +119,6 @@ def test_word_of_a_later_edit_confirms_nothing_that_a_restore_undid(make_office,
 def test_an_unconfirmed_cascade_hides_no_confirmed_record(
     make_office, monkeypatch, room_bytes, batch_entries
 ):
-    """If the home had no room to keep the record, a site that missed it refuses."""
     office = make_office(sites=4)
     admin, tenant = office.fleet.admin, office.fleet.new_tenant("web")
     bystander = office.fleet.new_tenant("other")
@@ -180,14 +134,10 @@ def test_an_unconfirmed_cascade_hides_no_confirmed_record(
     office.fleet.heal()
     office.world.run_for(5)
     listed = admin.at(PLAIN).get(f"{KEY_PAIRS}?user_id={tenant.user_id}")
-    if room_bytes == BATCH_BYTES:
-        assert b"laptop" in listed.expect(200).body
-    else:
-        assert b"missed a change" in listed.expect(503).body
+    assert b"laptop" in listed.expect(200).body
     admin.at(PLAIN).get(f"{KEY_PAIRS}?user_id={bystander.user_id}").expect(200)
     bring_back(office, OTHER, SITE)
     office.world.run_for(5)
-    assert not store_of(office, PLAIN).query(Former).all()
     admin.at(PLAIN).get(f"{USERS}/{tenant.user_id}").expect(404)
 
 
@@ -257,4 +207,3 @@ def test_a_preview_of_an_unconfirmed_deletion_hides_no_record_that_the_site_miss
     bring_back(office, OTHER, SITE)
     office.world.run_for(5)
     assert listed().keys() == {"a", "b"}
-    assert not store_of(office, PLAIN).query(Former).all()

@@ -95,6 +95,7 @@ def test_a_site_with_no_leader_is_passed_over_as_the_next_keeper(make_office):
     _, keeper = kept_image(fleet, lost)
     near = next(site for site in topology.served_around(keeper) if site not in (lost, keeper))
     office.stop(lost)
+    fleet.world.run_for(30)  # The region does without that trustee by then.
     for node in fleet.nodes(near)[1:]:
         node.kill()
     fleet.world.run_for(5)

@@ -95,6 +95,7 @@ def test_the_only_region_takes_its_changes_back_from_the_sites(
 
 
 @either_way
+@pytest.mark.usefixtures("no_gate")
 def test_the_operator_can_undo_what_only_sites_hold(make_office, prepare):
     office = make_office()
     lose = prepare(office, REGION)
@@ -130,6 +131,7 @@ def test_it_waits_while_most_sites_are_silent(make_office):
 
 
 @pytest.mark.parametrize("is_trusted", [True, False])
+@pytest.mark.usefixtures("no_gate")
 def test_the_word_of_a_site_with_no_regions_node_is_for_the_operator_to_take(
     make_office, is_trusted
 ):
@@ -147,6 +149,7 @@ def test_the_word_of_a_site_with_no_regions_node_is_for_the_operator_to_take(
 
 @either_way
 @pytest.mark.parametrize("returns", [True, False])
+@pytest.mark.usefixtures("no_gate")
 def test_it_waits_for_every_region_until_the_operator_gives_one_up(make_office, prepare, returns):
     office = make_office(regions=3)
     fleet, silent = office.fleet, "region-03"
@@ -345,6 +348,7 @@ def test_publishing_mends_a_map_that_a_region_lost_with_no_briefing(make_office)
     assert office.run(going_back.publish_with_losses) == []
 
 
+@pytest.mark.usefixtures("no_gate")
 def test_it_waits_for_the_sites_that_hear_of_a_change_first(make_office):
     office = make_office(sites=6, hosts=1)
     lose = by_restore(office, REGION)

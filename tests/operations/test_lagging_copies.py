@@ -1,4 +1,4 @@
-"""A region goes back while copies of its directory are behind, and hold previews."""
+"""A region with no deposited log goes back while other copies are behind, and hold previews."""
 
 import pytest
 
@@ -10,6 +10,7 @@ from tests.operations.simulated import by_restore
 from tests.operations.test_confirmed_changes import FLAVORS, KEY_PAIRS, bring_back
 from tests.operations.test_going_back import REGION, USERS
 
+pytestmark = pytest.mark.usefixtures("no_gate")
 NAMES = [f"key-{number:02}" for number in range(12)]
 ENTRY = "site-005"
 """The changes go through it, so it holds them. It never returns."""
@@ -123,7 +124,7 @@ def test_what_came_only_in_a_preview_is_taken_back(make_office, how):
 def test_and_is_not_undone_by_a_silent_site_with_an_earlier_change(make_office, how):
     office = make_office(sites=5)
     barred, repair = lose_all_but_a_preview(office, "site-002", how, silent=["site-003"])
-    office.run(repair, word=WITHOUT_ENTRY)
+    office.run(repair, word=Word(given_up=(ENTRY, "site-003")))
     bring_back(office, "site-003")
     assert_barred(office, barred)
     held = [copy_at(office.fleet, group).query(KeyPair) for group in (REGION, "site-003")]

@@ -143,7 +143,9 @@ def test_a_node_is_replaced_only_once_two_others_have_sound_copies(office):
 
 def test_a_silent_site_is_passed_over_as_the_next_keeper(office):
     rest = sorted({*office.fleet.sites} - {office.first, office.second})
-    office.stop(office.first, *rest[1:])
+    office.stop(*rest[1:])
+    office.world.run_for(30)  # The region does without that trustee by then.
+    office.stop(office.first)
     office.run(removal.retire, office.first)
     assert rest[0] in holding_sites(office.fleet, office.image)
 
@@ -169,6 +171,7 @@ def test_a_site_that_may_alone_have_a_restored_regions_changes_is_not_retired(of
 
 
 @pytest.mark.parametrize("fate", ["returns", "given up"])
+@pytest.mark.usefixtures("no_gate")
 def test_a_rebooted_region_that_awaits_the_leaving_site_can_be_freed_either_way(make_office, fate):
     """The region once stood at two sites, so either could have confirmed a change alone."""
     office = make_office(sites=4, regions=2)

@@ -37,10 +37,9 @@ def test_a_class_outlasts_a_restore_from_sites_that_passed_it_over(
     fleet = office.fleet
     lose = None if is_in_backup else by_restore(office, REGION)
     with passing_over(fleet, monkeypatch, *late):
-        is_confirmed = 2 * len(late) < len(HOUSING)
-        set_class(fleet.admin, cores=7).expect(200 if is_confirmed else 504)
+        set_class(fleet.admin, cores=7).expect(200)
         lose = lose or by_restore(office, REGION)
-        make_project(office, status=201 if is_confirmed else 504)
+        make_project(office)
     office.run(lose())
     office.world.run_for(10)
     kept = fleet.leader(REGION).program.homes.local.query(QuotaClass)

@@ -4,8 +4,8 @@ import pytest
 
 from simulation.fleet import COMPUTE
 from simulation.fleet.fleet import PASSWORD
-from skerry.directory import rules, unconfirmed
-from skerry.models.directory import ApplicationCredential, Former, User
+from skerry.directory import log, marks, rules
+from skerry.models.directory import ApplicationCredential, User
 from skerry.runtime import batches
 from skerry.runtime.errors import Unavailable
 from tests.api.identity.test_keystone import make_credential
@@ -26,7 +26,7 @@ from tests.quota.test_restored_ledgers import reserve
 IMAGES = "/image/v2/images"
 
 
-def change_much(office):
+def change_much(office, also_stopped=()):
     """Each change gets 504. Returns what reads it all, and what that gave before."""
     admin = office.fleet.admin
     gone, other = (office.fleet.new_tenant(name) for name in ("gone", "other"))
@@ -45,7 +45,7 @@ def change_much(office):
 
     before = {site: read(site) for site in (SITE, PLAIN)}
     lose = by_restore(office, REGION)
-    office.stop(OTHER, THIRD)
+    office.stop(OTHER, THIRD, *also_stopped)
     changes = [
         admin.begin("DELETE", f"{USERS}/{gone.user_id}"),
         admin.begin("DELETE", f"{IMAGES}/{image}"),
@@ -54,9 +54,9 @@ def change_much(office):
         other.begin("POST", KEY_PAIRS, {"keypair": {"name": "new"}}),
     ]
     assert {change.result().status for change in changes} == {504}
-    assert {site: read(site) for site in before} == before
-    gone.get(FLAVORS).expect(503)
-    admin.get(f"{PROJECTS}?name=renamed").expect(503)
+    assert all(read(site) == before[site] for site in before if site not in also_stopped)
+    gone.get(FLAVORS).expect(200)
+    assert admin.get(f"{PROJECTS}?name=renamed").expect(200).json["projects"] == []
     return read, before, lose
 
 
@@ -64,47 +64,45 @@ def change_much(office):
 def test_changes_show_once_they_are_copied(make_office, monkeypatch, in_small_steps):
     office = make_office(sites=4)
     if in_small_steps:
-        monkeypatch.setattr(unconfirmed, "MAX_RELEASED", 4)
+        monkeypatch.setattr(marks, "ENTRIES_A_STEP", 1)
         monkeypatch.setattr(batches, "BATCH_BYTES", 100)
     read, before, _ = change_much(office)
     bring_back(office, OTHER)
     for site, bodies in before.items():
         assert all(now != then for now, then in zip(read(site), bodies, strict=True))
-        assert store_of(office, site).query(Former).all() == []
+    assert not list(log.queued(store_of(office), office.fleet.groups[REGION].number))
 
 
 def test_changes_that_a_restore_undoes_never_show(make_office, monkeypatch):
+    """The one trustee that has them is the one that the restore does without."""
     monkeypatch.setattr("skerry.directory.log.MAX_BATCH_ENTRIES", 2)
     office = make_office(sites=4)
-    read, before, lose = change_much(office)
-    office.stop(SITE, PLAIN)
+    read, before, lose = change_much(office, also_stopped=[PLAIN])
+    office.stop(SITE)
     repair = lose()
-    office.start(OTHER, THIRD)
+    office.start(OTHER, THIRD, PLAIN)
     office.run(repair)
     office.start(SITE)
     nodes = office.fleet.nodes(SITE)
     office.world.run_until(lambda: all(node.program for node in nodes))
-    homes = nodes[0].program.homes
-    office.world.run_until(lambda: homes.local.query(Former).first())
-    while homes.local.query(Former).first():
+    for _ in range(2000):
         office.world.run_for(0.005)
-        assert unconfirmed.confirmed_state(homes).query(User).where(name="gone").first()
+        assert nodes[0].program.homes.local.query(User).where(name="gone").first()
     assert read(SITE) == before[SITE]
 
 
-def test_other_sites_copies_of_a_restored_log_confirm_nothing_that_it_undid(make_office):
+def test_nor_do_they_show_from_that_trustee_while_the_restored_home_is_down(make_office):
     office = make_office(sites=4)
-    read, before, lose = change_much(office)
-    office.stop(SITE, PLAIN)
+    read, before, lose = change_much(office, also_stopped=[PLAIN])
+    office.stop(SITE)
     repair = lose()
-    office.start(OTHER, THIRD)
+    office.start(OTHER, THIRD, PLAIN)
     office.run(repair)
     office.world.run_for(10)
     office.stop(REGION)
-    office.start(PLAIN)
+    office.start(SITE)
     office.world.run_for(20)
-    assert store_of(office, PLAIN).query(Former).first()
-    assert read(PLAIN) == before[PLAIN]
+    assert {site: read(site) for site in before} == before
 
 
 def test_a_cut_site_goes_on_showing_what_was_confirmed(make_office):

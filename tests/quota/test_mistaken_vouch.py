@@ -3,9 +3,9 @@
 import pytest
 
 from simulation.fleet.client import COMPUTE
-from skerry.directory.migration import VouchCheck
 from skerry.quota.rights import Purse
 from skerry.store.operations import VOUCH, Vouch
+from skerry.upgrades.directory import VouchCheck
 from tests.quota.probes import fill, remove
 from tests.quota.test_restored_projects import keep_launching
 from tests.recovery.lost_deposits import deposits, only_if_lost  # noqa: F401

@@ -26,7 +26,7 @@ from tests.quota.probes import (
     settle_at,
     usage,
 )
-from tests.recovery.lost_deposits import deposits, only_if_lost  # noqa: F401
+from tests.recovery.lost_deposits import deposits, lose_deposited_logs, only_if_lost  # noqa: F401
 
 
 def retire(fleet, site):
@@ -42,9 +42,14 @@ def back_up(fleet, group):
     return operator.run(download_backup(operator.runtime, operator.program.rpc, group))
 
 
-def give_up_sites(fleet):
-    """As `--give-up-sites` would, whenever a region goes back in time."""
+def give_up_sites(fleet, is_log_lost=True):
+    """As `--give-up-sites` would, whenever a region goes back in time.
+
+    The directory goes back too only if no deposit has its log, as none from 0.8.0 does.
+    """
     word = Word(given_up=tuple(fleet.sites))
+    if is_log_lost:
+        lose_deposited_logs(fleet)
     for node in (node for region in fleet.regions for node in fleet.nodes(region)):
 
         async def briefed(process, main=node.main):

@@ -4,11 +4,9 @@ import pytest
 
 from simulation.fleet.client import COMPUTE
 from skerry.directory.copy import Copy
-from skerry.directory.procedures import COPY_NOW
-from skerry.models.size import Size
-from skerry.monitoring.reserves import Reserves, atlas_of
 from skerry.quota.region import RegionQuota
-from skerry.runtime.errors import OutcomeUnknown, Unavailable
+from skerry.recovery.deposits.sender import Sender
+from skerry.runtime.errors import Unavailable
 from tests.quota.probes import FAR, HUB, NEAR, SETTLE_S, fill, settle_at
 from tests.quota.test_repair import give_up_sites
 from tests.quota.test_reserves import reserved
@@ -147,6 +145,7 @@ def stall_feeds(fleet, patch, for_s):
         raise Unavailable("The feed is stalled.")
 
     patch.setattr(Copy, "store", refuse)
+    patch.setattr(Sender, "_write", refuse)
     fleet.world.after(for_s, patch.undo)
 
 
@@ -178,6 +177,8 @@ def test_a_reserve_that_no_other_group_has_copied_is_not_confirmed(fleet, monkey
     size = {"instances": 4, "cores": 4, "ram": 4096}
     reply = fleet.admin.put(f"{reserves_of(tenant)}/{FAR}", {"reserve": size}).expect(504)
     assert "could undo it" in reply.body.decode()
+    monkeypatch.undo()
+    fleet.world.run_for(SETTLE_S)
     assert len(fill(tenant, NEAR)) == 6
 
 
@@ -202,6 +203,8 @@ def test_a_limit_that_no_other_group_has_copied_is_not_confirmed(fleet, monkeypa
     stall_feeds(fleet, monkeypatch, for_s=60)
     reply = fleet.admin.set_limits(tenant.project_id, cores=3).expect(504)
     assert "could undo it" in reply.body.decode()
+    monkeypatch.undo()
+    fleet.world.run_for(SETTLE_S)
     assert len(fill(tenant, NEAR)) == 3
 
 
@@ -218,34 +221,4 @@ def test_a_restored_log_is_not_taken_for_the_copy_of_a_change(fleet, monkeypatch
         pending = admin.begin("DELETE", f"{reserves_of(tenant)}/{FAR}")
     fleet.world.run_for(1)
     go_back()
-    assert "was restored" in pending.result().expect(504).body.decode()
-
-
-@pytest.mark.parametrize(
-    ("regions", "old"),
-    [(1, [HUB]), (1, [REGION]), (1, [REGION, HUB]), (2, [HUB]), (2, [REGION, HUB, "region-02"])],
-)
-def test_a_group_of_the_last_release_is_not_taken_for_a_copy(make_fleet, monkeypatch, regions, old):
-    fleet = make_fleet(sites=10, regions=regions, replicas=1, hosts=1, index_nodes=1)
-    tenant, admin = tenant_homed_in(fleet, REGION, "edge", cores=10), fleet.admin.at(NEAR)
-    housing = [member.site for member in fleet.groups[REGION].members]
-    for node in (node for group in {*old, *housing * (HUB in old)} for node in fleet.nodes(group)):
-        del node.program.homes.rpc._calls[COPY_NOW.name]
-    admin.set_limits(tenant.project_id, cores=11).expect(200)
-    stall_feeds(fleet, monkeypatch, for_s=60)
-    admin.set_limits(tenant.project_id, cores=12).expect(504)
-
-
-def test_the_operator_confirms_no_reserve_whose_copy_only_older_sites_could_show(
-    make_fleet, monkeypatch
-):
-    fleet = make_fleet(sites=4, regions=1, replicas=1, hosts=1, index_nodes=1)
-    tenant, homes = fleet.new_tenant("edge", cores=10), fleet.operator.program
-    for site in {member.site for member in fleet.groups[REGION].members}:
-        for node in fleet.nodes(site):
-            del node.program.homes.rpc._calls[COPY_NOW.name]
-    fleet.world.run_for(SETTLE_S)
-    stall_feeds(fleet, monkeypatch, for_s=60)
-    reserves = Reserves(homes, atlas_of(homes), None, tenant.project_id)
-    with pytest.raises(OutcomeUnknown, match="could undo it"):
-        fleet.operator.run(reserves.set("site-004", Size(instances=4, cores=4, ram_mb=4096)))
+    assert "restore" in pending.result().expect(504).body.decode()

@@ -208,6 +208,7 @@ def test_a_limit_that_was_lowered_since_the_backup_binds_while_the_recount_waits
     assert len(fill(tenant, NEAR)) == 2
 
 
+@only_if_lost
 def test_a_pending_limit_that_a_restore_loses_gets_no_200(lone_region):
     fleet = lone_region
     tenant = fleet.new_tenant("lost", cores=8)

@@ -7,6 +7,7 @@ import pytest
 from simulation.fleet import COMPUTE
 from simulation.knobs import deposits_lost
 from skerry.compute.server_groups.pin_sweeping import SWEEP_AFTER_S
+from skerry.models.directory import Mark, OwnEntry
 from skerry.models.quota import Account, Ledger, Rights
 from skerry.models.recovery import Deposit, DepositedRow, Trustees
 from skerry.models.servers import AffinityPin, KeyClaim
@@ -306,7 +307,7 @@ def test_a_trustee_that_rebooted_gets_an_exact_copy_again(fleet):
     fleet.tenant.boot(key="k")
     reboot(fleet, OTHER)
     fleet.world.run_for(REVIEW_EVERY_S + 10)
-    kinds, own = (Ledger, Account, KeyClaim, AffinityPin), store_of(fleet, REGION)
+    kinds, own = (Ledger, Account, KeyClaim, AffinityPin, OwnEntry, Mark), store_of(fleet, REGION)
     keys = [kind.schema.key_of(row) for kind in kinds for row in own.query(kind)]
     view = fleet.leader(REGION).program.homes.replica.view
     assert [(r.key, r.body) for r in rows_at(fleet, OTHER)] == [
@@ -325,7 +326,7 @@ def test_a_site_keeps_a_deleted_projects_totals_while_its_ledger_could_come_back
     go_back = by_restore(fleet, REGION)
     with monkeypatch.context() as stalled:
         stalled.setattr("skerry.recovery.deposits.sender.Sender.wake", lambda _: None)
-        fleet.admin.delete(f"/identity/v3/projects/{tenant.project_id}").expect(204)
+        fleet.admin.delete(f"/identity/v3/projects/{tenant.project_id}").expect(504)
         fleet.world.run_for(5)
         assert holds_row(fleet, "site-002", Rights, tenant.project_id)
     go_back()

@@ -3,7 +3,7 @@
 import pytest
 
 from skerry.directory.moves.heir import INHERIT, Order
-from skerry.models.moves import Closure, Handover
+from skerry.models.moves import Closure, Inheritance
 from skerry.models.recovery import Deposit, Trustees
 from skerry.networks import recovery
 from skerry.networks.home import DIGESTS_KEPT
@@ -184,13 +184,13 @@ def test_a_set_stays_until_the_next_has_its_copies(
 
 def test_an_heir_that_goes_back_at_once_remembers_that_it_must_count(fleet, neutron, unwritable):
     def stop_depositing(_):
-        if not heir.topology.slots.of(ONE):
+        if not (heir.topology.slots.of(ONE) or heir.local.row(Inheritance, TWO)):
             unwritable.update(fleet.sites)
 
     go_back, router = by_restore(fleet, TWO), neutron.make("router")
     lose_region(fleet, trustees(fleet)[:2])
     heir = fleet.leader(TWO).program.homes
-    heir.watch(Handover, stop_depositing)
+    heir.watch(Inheritance, stop_depositing)
     run(fleet, homes.rehome, [ONE], None, ())
     assert unwritable
     each_node(fleet, [TWO], "kill")

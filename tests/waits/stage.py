@@ -114,13 +114,13 @@ class Stage:
     ) -> int | str:
         """How many it made with only those to wait for, or why it did not end within `most`.
 
-        With `is_second`, the keepers' region first makes another change that may end access.
+        With `is_second`, the trustees' region first makes another change that may end access.
         This spoils the fleet, so call it in a fork.
         """
 
         def is_of_one_region(choice: tuple[list[str], ...]) -> bool:
             named = zip(waits_for, choice, strict=True)
-            return len({names[0] for who, names in named if who in ("keepers", "trustees")}) < 2
+            return len({names[0] for who, names in named if who.endswith("trustees")}) < 2
 
         trial = prepare(self)
         every = product(*(self._choices(who, trial) for who in waits_for))
@@ -151,13 +151,14 @@ class Stage:
             "the regions": [fleet.regions],
             "holders": [holders],
             "keepers": [[name, *fleet.groups[name].housing[:2]] for name in fleet.regions],
-            "trustees": [[name, *self._three_trustees(name)] for name in fleet.regions],
+            "trustees": [[name, *self._trustees(name)[:3]] for name in fleet.regions],
+            "the other trustees": [[name, *self._trustees(name)[3:]] for name in fleet.regions],
             "every site": [fleet.sites],
         }[who]
 
-    def _three_trustees(self, region: str) -> list[str]:
+    def _trustees(self, region: str) -> list[str]:
         trustees = self.fleet.leader(region).program.homes.local.get(Trustees, region)
-        return [site for site in seated(trustees.sites) if site not in self.missing][:3]
+        return [site for site in seated(trustees.sites) if site not in self.missing]
 
     def _run(
         self, trial: Trial, most: int, is_second: bool, choice: tuple[list[str], ...]

@@ -46,8 +46,8 @@ def breaches(stage, is_cut):
         trials = [(others.get(row) or at[row](stage.entry), rule["waits_for"], most)]
         if row in at and rule["waits_for"] == ["home"]:
             trials.append((at[row](SITE), [], 0))
-        if patience := rule.get("without_the_regions"):
-            rest = [who for who in rule["waits_for"] if who != "the regions"]
+        if patience := rule.get("without_the_others"):
+            rest = [who for who in rule["waits_for"] if who != "the other trustees"]
             trials.append((trials[0][0], rest, rule["as_sites_fall_silent"]))
             trials.append((trials[0][0], rest, patience, True))
         for trial in trials:

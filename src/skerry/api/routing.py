@@ -9,7 +9,6 @@ from urllib.parse import unquote
 from skerry.api import odd_labels
 from skerry.api.errors import HttpRefusal
 from skerry.api.messages import Request, Response
-from skerry.directory.unconfirmed import showing
 from skerry.runtime.errors import Invalid, NotFound
 
 Handler = Callable[[Request], Awaitable[Response]]
@@ -106,8 +105,6 @@ class Routes:
                 branch = branch.literals.setdefault(segment, _Branch())
         assert method not in branch.routes, f"{method} {pattern} is routed twice"
         needs_copy = not _PASSED_ON.fullmatch(f"{method} {pattern}")
-        if needs_copy and method == "GET":
-            handler = _showing_what_is_confirmed(handler)
         if self._dated and method == "GET" and access is not Access.PUBLIC:
             handler = self._dated(pattern, handler)
         route = Route(
@@ -170,14 +167,6 @@ def _refusing_cut_paths(handler: Handler) -> Handler:
         if request.path.endswith("/"):
             odd_labels.require_whole_path(request)
         return handler(request)
-
-    return handle
-
-
-def _showing_what_is_confirmed(handler: Handler) -> Handler:
-    async def handle(request: Request) -> Response:
-        with showing():
-            return await handler(request)
 
     return handle
 

@@ -8,7 +8,7 @@ import click
 from skerry.cli.fleet import fleet_option
 from skerry.cli.output import json_option
 from skerry.cli.repairs import confirm, finish, with_crew, yes_option
-from skerry.directory.copied import await_copy, tell_home
+from skerry.directory.gate import await_confirmation
 from skerry.directory.placement import home_of
 from skerry.identity.bootstrap import ADMIN, bootstrap
 from skerry.node.private_files import write_private
@@ -44,7 +44,7 @@ def admin(fleet_dir: Path, as_json: bool, yes: bool, name: str) -> None:
         write_private(path := operator.register.path / f"{name}-password", f"{password}\n".encode())
         home = home_of(operator.topology, name).name
         try:
-            await tell_home(operator.homes, home, await await_copy(operator.homes, home))
+            await await_confirmation(operator.homes, home)
         except SkerryError as error:
             raise OutcomeUnknown(f"{error} The password is in {path}.") from None
         return path

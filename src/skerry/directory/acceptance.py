@@ -14,7 +14,7 @@ from skerry.mapper import Homes
 from skerry.net.rpc import HEDGE_AFTER_S, Method
 from skerry.net.topology import Identity
 from skerry.runtime.errands import deadline_within
-from skerry.runtime.errors import OTHER_VERSION, Elsewhere, SkerryError, Unavailable
+from skerry.runtime.errors import Elsewhere, SkerryError, Unavailable
 
 LASTS_S = 15.0
 """It outlasts an election and the restart of every agent, but not the replacing of a site."""
@@ -86,14 +86,9 @@ class Acceptance:
         rpc = self._homes.rpc
         while True:
             asked_at = self._now()
-            try:
-                ago_s = await rpc.call_group(
-                    rpc.group, _HOST_HEARD_AGO, None, LOOK_TIMEOUT_S, HEDGE_AFTER_S
-                )
-            except SkerryError as error:
-                if OTHER_VERSION in error.message:
-                    return 0.0  # A leader of 0.6.0 cannot say, and an upgrade must not stop writes.
-                raise
+            ago_s = await rpc.call_group(
+                rpc.group, _HOST_HEARD_AGO, None, LOOK_TIMEOUT_S, HEDGE_AFTER_S
+            )
             if ago_s < RENEW_S:
                 return ago_s
             self._note_accepted(asked_at - ago_s)

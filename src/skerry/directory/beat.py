@@ -16,11 +16,11 @@ from enum import IntEnum
 from hashlib import blake2b
 
 import msgspec
+import zstandard
 
 from skerry.directory import log, sweeping
 from skerry.directory.lease import Lease
 from skerry.directory.log import Cursor, LogBatch
-from skerry.directory.signed_batches import signed_for
 from skerry.directory.stamps import Stamp, Stamps
 from skerry.mapper import Homes, RecordChange
 from skerry.models.directory import LogPosition
@@ -37,6 +37,9 @@ SHEET_S = BEAT_S + STEP_S
 """A site is told one age for all logs whose stamps are as recent as this."""
 QUESTIONS_KEPT, UNKNOWN_REGIONS = 256, 64
 _NO_NEWS = b""
+PACKED_FROM_ENTRIES = 8
+
+_decode_batches = msgspec.msgpack.Decoder(list[LogBatch]).decode
 
 
 class Step(IntEnum):
@@ -69,6 +72,11 @@ class Answer(msgspec.Struct, frozen=True, array_like=True):
     batches: list[LogBatch]
     dating: Dating | None
     """Only once for each beat."""
+    packed: bytes = b""
+    """In place of many batches: a region encodes and compresses them once for all who ask."""
+
+    def unpacked(self) -> list[LogBatch]:
+        return _decode_batches(zstandard.decompress(self.packed)) if self.packed else self.batches
 
 
 # None if the base is not known.
@@ -109,10 +117,11 @@ class FeedSource:
         self._held: dict[int, LogPosition] = {}
         self._beats = dict.fromkeys(Step, 0)
         self._waiting = defaultdict[tuple[Step, bytes], list[asyncio.Future[None]]](list)
-        # By digest. A region's sites nearly always ask the same, so it reads and signs once.
+        # By digest. A region's sites nearly always ask the same, so it reads once.
         self._asked: dict[bytes, Cursors] = {}
-        self._batches: dict[tuple[bytes, str], list[LogBatch]] = {}
+        self._batches: dict[bytes, list[LogBatch]] = {}
         self._datings: dict[bytes, tuple[float, Dating]] = {}
+        self._packed: tuple[list[LogBatch], bytes] = [], b""
         self._note(None)
         homes.rpc.serve(BEAT, self.answer, any_node)
         homes.watch(LogPosition, self._note)
@@ -130,14 +139,23 @@ class FeedSource:
             self._lease.note_poll(peer.name)
         if question.pause_ms and question.beat == self._beats[step] and self._homes.is_leader:
             await asyncio.wait([self._wait(step, _NO_NEWS)], timeout=question.pause_ms / 1000)
-        batches = await self._read(peer, digest, cursors)
+        batches = await self._read(digest, cursors)
         if not batches and question.beat == self._beats[step]:
             await self._wait(step, digest)
-            batches = await self._read(peer, digest, cursors)
+            batches = await self._read(digest, cursors)
+        packed = self._pack(batches)
+        batches = [] if packed else batches
         if question.beat == self._beats[step]:
-            return Answer(question.beat, 0.0, batches, None)
+            return Answer(question.beat, 0.0, batches, None, packed)
         dated_at, dating = self._dating(peer, digest, cursors)
-        return Answer(self._beats[step], dated_at - came_at, batches, dating)
+        return Answer(self._beats[step], dated_at - came_at, batches, dating, packed)
+
+    def _pack(self, batches: list[LogBatch]) -> bytes:
+        if sum(len(batch.entries) + len(batch.early) for batch in batches) < PACKED_FROM_ENTRIES:
+            return b""
+        if self._packed[0] is not batches:
+            self._packed = batches, zstandard.compress(msgspec.msgpack.encode(batches), 1)
+        return self._packed[1]
 
     def _take(self, question: Question) -> bytes | None:
         """Remembers its cursors, and returns their digest."""
@@ -153,15 +171,14 @@ class FeedSource:
         self._asked[digest := digest_of(cursors)] = cursors
         return digest
 
-    async def _read(self, peer: Identity, digest: bytes, cursors: Cursors) -> list[LogBatch]:
+    async def _read(self, digest: bytes, cursors: Cursors) -> list[LogBatch]:
         homes, read = self._homes, self._batches
-        if (batches := read.get((digest, peer.role))) is None:
+        if (batches := read.get(digest)) is None:
             behind = [c for origin, c in cursors.items() if c.has_news(self._held.get(origin))]
             if behind and log.is_restoring(homes.local):  # Its log is not whole until logged again.
                 behind = [cursor for cursor in behind if cursor.origin != self._origin]
             batches = sweeping.read_log(homes.topology, homes.local, behind) if behind else []
-            batches = signed_for(peer, homes, homes.local, behind, batches)
-            read[digest, peer.role] = batches = await sweeping.lengthened(homes, batches)
+            read[digest] = batches = await sweeping.lengthened(homes, batches)
         if not homes.is_leader:
             read.clear()  # No beat does that here.
             if not batches:

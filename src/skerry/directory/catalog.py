@@ -7,9 +7,7 @@ from typing import Any, TypeVar
 from skerry.directory.caller import Caller
 from skerry.directory.copy import Copy
 from skerry.directory.editor import Editor, not_found
-from skerry.directory.log import key_of
 from skerry.directory.placement import UUID_ID, uuid_beside
-from skerry.directory.unconfirmed import replaced
 from skerry.mapper import Homes, replace
 from skerry.mapper.large_tables import LocalIndex, resumable
 from skerry.models.directory import Flavor, Image
@@ -141,8 +139,7 @@ class Images:
         images = resumable(local.query(Image))
         if not caller.is_admin:
             shared = [await self._shared.find(each) for each in _SHARED[: 1 + with_community]]
-            shared_lately = chain(*shared, replaced(self._homes.local, Image))
-            shown = (local.get(Image, *key_of(image)) for image in shared_lately)
+            shown = (local.get(Image, image.id) for image in chain(*shared))
             others = (image for image in shown if image and image.owner != caller.project_id)
             images = chain(resumable(local.query(Image).where(owner=caller.project_id)), others)
         seen: set[str] = set()

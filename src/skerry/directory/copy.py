@@ -14,7 +14,7 @@ from typing import TypeVar
 
 import msgspec
 
-from skerry.directory import endings, lapses, log, new_kinds, signed_batches, sweeping, unconfirmed
+from skerry.directory import endings, lapses, log, sweeping
 from skerry.directory.cascades import Cascades
 from skerry.directory.log import Cursor, LogBatch, Span
 from skerry.directory.nearby import unfenced
@@ -86,8 +86,8 @@ class Copy:
 
     @property
     def local(self) -> Reader:
-        """For a request that only reads, this lacks the changes that are not confirmed."""
-        return unconfirmed.state_for_errand(self._homes)
+        """At a region, this also has its own changes that are not confirmed yet."""
+        return self._homes.local
 
     def current(self, record: R | None) -> R | None:
         """A record of `local` as clients must see it. Every read that shows one ends here."""
@@ -134,6 +134,7 @@ class Copy:
             raise Invalid(f"The directory has no such record as {address.kind[:50]!r}.")
         await self.prepare_to_witness(peer, address.key[0])
         record = await self._find_here(kind, *address.key)
+        await self.await_confirmed(address.key[0])
         return None if record is None else encode_record(record)
 
     async def _find_named_for(self, peer: Identity, address: Address) -> bytes | None:
@@ -143,6 +144,7 @@ class Copy:
         if record := await self._find_named_here(kind, *address.key):
             await self.prepare_to_witness(peer, log.key_of(record)[0])
             record = await self._find_named_here(kind, *address.key)
+        await self.await_confirmed(log.key_of(record)[0] if record else address.key[0])
         return None if record is None else encode_record(record)
 
     async def _find_here(self, kind: type[R], *key: str) -> R | None:
@@ -154,8 +156,6 @@ class Copy:
 
     async def _bring_level(self, kind: type[R], *key: str) -> None:
         await self.catch_up(home_of(self._homes.topology, key[0]), about=key[0])
-        if self.local.row(kind, *key) != self._homes.local.row(kind, *key):
-            await self.await_confirmed(key[0])
 
     async def _find_named_here(self, kind: type[R], name: str) -> R | None:
         record = self.named(kind, name)
@@ -208,42 +208,24 @@ class Copy:
             raise Unavailable(f"Cannot bring this site's directory level with {home.name}: {cause}")
 
     async def await_confirmed(self, homed_with: str) -> None:
-        """Wait for the feed to confirm all that this copy has now of that home. It asks nobody."""
-        topology, local, clock = self._homes.topology, self._homes.local, self._homes.runtime.clock
-        deadline = deadline_within(clock, CATCH_UP_TIMEOUT_S)
-        present, slot = home_of(topology, homed_with), topology.slots.slot_of(homed_with)
-        others = filter(None, map(topology.find, sorted(topology.slots.every_home(slot))))
-        # A former home may have made the change. One that has other slots is the last suspect.
-        if log.position(local, present.number).unconfirmed_after is not None:
-            others = filter(lambda region: region not in topology.homes(), others)
-        for home in (present, *others):
-            reach = log.position(local, home.number).reach
-            while log.position(local, home.number).confirmed < reach:
+        """At that record's home, wait until all that it has decided is confirmed."""
+        local, clock, origin = self._homes.local, self._homes.runtime.clock, self._group.number
+        if home_of(self._homes.topology, homed_with).name == self._group.name:
+            end, deadline = log.end_of(local, origin), deadline_within(clock, CATCH_UP_TIMEOUT_S)
+            while log.position(local, origin).sequence < end:
                 if clock.monotonic() >= deadline:
-                    raise Unavailable(_in_doubt(home))
+                    raise Unavailable(_in_doubt(self._group))
                 await asyncio.sleep(POLL_S)
 
     def require_confirmed(self, reader: Reader, kind: type[R], *key: str) -> None:
         """At the record's home, in a read that would show its last change."""
         origin = self._group.number
-        if log.version(reader, origin, kind, key) > log.position(reader, origin).confirmed:
+        if log.version(reader, origin, kind, key) > log.position(reader, origin).sequence:
             raise Lagging(_in_doubt(self._group), partial(self.await_confirmed, key[0]))
-
-    async def note_confirmed(self, home: Group, sequence: int) -> None:
-        """It may take several steps. They get nowhere once the home is declared lost."""
-        held, before = log.position(self._homes.local, home.number), -1
-        sequence = min(sequence, held.reach)
-        while before < held.confirmed < sequence:
-            before = held.confirmed
-            await self.store([LogBatch(home.number, 0, [], None, confirmed=sequence)])
-            held = log.position(await self._homes.sync(STEP_TIMEOUT_S), home.number)
 
     async def _copy_now(self, _: Identity, region: str) -> int:
         await self.read_to_the_end(home := self._homes.topology.group(region))
-        held = log.position(self._homes.local, home.number)
-        if not await new_kinds.can_confirm(self._homes, self._group.name, region, held):
-            raise Unavailable(f"{self._group.name} lacks a change that a leader of 0.6.0 skipped.")
-        return held.settled
+        return log.position(self._homes.local, home.number).settled
 
     async def catch_up_everywhere(self) -> None:
         """Return once the fleet map has every site that joined before the call."""
@@ -256,7 +238,7 @@ class Copy:
         ]
 
     async def store(self, batches: list[LogBatch], adopts: bool = False) -> None:
-        """The leader is sent no survivors, as one of 0.6.0 would take a page for the whole."""
+        """Survivors are compared here, as that would take too long for a transaction."""
         pages = [batch for batch in batches if batch.survivors is not None]
         entries = [
             b if b.survivors is None else replace(b, settled=None, survivors=None, span=_BEGUN)
@@ -274,15 +256,11 @@ class Copy:
         homes, group = self._homes, self._group.name
         local = await homes.sync(STEP_TIMEOUT_S)
         pages = [page for page in pages if not log.news(local, page)]
-        await self.drop_casualties(pages)
-        swept = [replace(p, entries=[], survivors=None, span=sweeping.span_of(p)) for p in pages]
-        await homes.write(group, apply, swept, STEP_TIMEOUT_S)
-
-    async def drop_casualties(self, pages: list[LogBatch]) -> None:
-        homes, group = self._homes, self._group.name
         gone = await sweeping.casualties(homes, pages)
         for first in range(0, len(gone), DROPS_AT_ONCE):
             await homes.write(group, DROP, gone[first : first + DROPS_AT_ONCE], STEP_TIMEOUT_S)
+        swept = [replace(p, entries=[], survivors=None) for p in pages]
+        await homes.write(group, apply, swept, STEP_TIMEOUT_S)
 
     async def _run_rounds(self, home: Group) -> None:
         """One read at a time for each home, shared by all who began to wait before it."""
@@ -323,12 +301,7 @@ class Copy:
             is_own = is_region and (adopts or batch.origin == self._group.number)
             if is_region:
                 self.cascades.before(tx, batch, is_own)
-            before = log.position(tx, batch.origin) if batch.signature else None
             log.apply(tx, batch, keep_log=is_region, is_own=is_own)
-            if before:
-                signed_batches.keep(self._homes, tx, batch, before)
-            if not is_region:
-                signed_batches.forget_open_salts(tx, batch)
 
     def _drop(self, tx: Transaction, gone: list[Casualty]) -> None:
         for each in gone:

@@ -12,9 +12,8 @@ from typing import TYPE_CHECKING, TypeVar
 from weakref import WeakValueDictionary
 
 from skerry.directory import endings, pacing
-from skerry.directory.copied import await_copy, tell_home, tell_keepers
+from skerry.directory.gate import await_confirmation
 from skerry.directory.log import Key, key_of, position
-from skerry.directory.nearby import abandon
 from skerry.directory.placement import home_of
 from skerry.directory.procedures import (
     CHALLENGE,
@@ -27,9 +26,8 @@ from skerry.directory.procedures import (
     Claim,
     Holder,
 )
-from skerry.directory.spreading import await_spread
 from skerry.mapper import Homes, decode_record, encode_record, replace
-from skerry.models.directory import DirectoryRecord, Revocation
+from skerry.models.directory import DirectoryRecord, Membership, Revocation
 from skerry.models.endings import Ending
 from skerry.net.slots import Slots
 from skerry.net.topology import Group
@@ -53,7 +51,7 @@ T = TypeVar("T")
 LAST_ATTEMPT_S = 2.0
 """With less time left, an edit that has had to wait is refused, as it could only end in doubt."""
 RIVALS_TURN_S = 0.5
-_MAY_END_ACCESS = (*endings.KINDS, Revocation)
+_MAY_END_ACCESS = (*endings.KINDS, Revocation, Ending)
 
 
 class Editor:
@@ -67,7 +65,7 @@ class Editor:
         """Add a record, or raise Conflict."""
         kind, key = type(record), key_of(record)
         if record.unique_name is None or self._home(record.unique_name) is self._home(key[0]):
-            confirm = self.before_change(kind, key, only_adds=kind is not Revocation)
+            confirm = self.before_change(kind, key, only_adds=kind not in (Revocation, Ending))
             attempt = partial(self._commit, token, kind, key, None, record, None)
             created = await self.refusing_once_copied(kind, key, attempt)
             await confirm(partial(_is_same, created))
@@ -185,17 +183,17 @@ class Editor:
     ) -> Callable[[Callable[[R | None], bool]], Awaitable[None]]:
         """Returns what to call once the home has stored it, with a test for the changed record.
 
-        That waits until this node shows the change, and a restore would find it. An operator's
-        machine has no copy and waits for none, as it must work before any site does.
+        That waits until this node shows the change, and a restore would find it. The operator's
+        changes of the map wait for nobody, as they may be what the trustees need.
         """
         home, before = self._home(key[0]), self._known_of(key[0])
-        must_spread = kind in _MAY_END_ACCESS and not only_adds
+        ends_access = kind in _MAY_END_ACCESS and not only_adds
 
         async def confirm(shows_it: Callable[[R | None], bool]) -> None:
             since, is_lost = before, False
             try:
                 # A change that has outlived a restore or a move is confirmed afresh.
-                while not (is_lost or await self._is_copied(kind, key[0], *since, must_spread)):
+                while not (is_lost or await self._is_copied(kind, key[0], *since, ends_access)):
                     since = self._known_of(key[0])
                     is_lost = not shows_it((await self.fetch(kind, key))[0])
             except SkerryError as error:
@@ -253,42 +251,30 @@ class Editor:
         return {home.name: position(self._homes.local, home.number).sequence for home in homes}
 
     async def _is_copied(
-        self, kind: type[R], homed_with: str, known: dict[str, int], slots: Slots, must_spread: bool
+        self, kind: type[R], homed_with: str, known: dict[str, int], slots: Slots, ends_access: bool
     ) -> bool:
-        """Waits for the copies. False if the home was restored or has changed since those."""
+        """Waits for the trustees. False if the home was restored or has changed since those."""
         topology, slot = self._homes.topology, slots.slot_of(homed_with)
         while True:
             term = topology.slots.term(slot)
-            is_copied = await self._is_copied_from(kind, homed_with, known, must_spread)
+            is_copied = await self._is_copied_from(kind, homed_with, known, ends_access)
             if topology.slots.term(slot) == term:
                 return is_copied and term == slots.term(slot)
 
     async def _is_copied_from(
-        self, kind: type[R], homed_with: str, known: dict[str, int], must_spread: bool
+        self, kind: type[R], homed_with: str, known: dict[str, int], ends_access: bool
     ) -> bool:
-        if self._copy is None:
-            return True
         home = self._home(homed_with)
-        copying = asyncio.ensure_future(await_copy(self._homes, home.name))
-        spreads = (
-            [asyncio.ensure_future(await_spread(self._homes, home.name))] if must_spread else []
-        )
-        try:
-            if kind is Ending:  # It never changes, so its slot's heir has nothing to add.
-                await self._copy.read_to_the_end(home)
-            else:
-                await self._copy.catch_up(home, about=homed_with)
-            copied = await copying
-            await asyncio.gather(*spreads)
-        finally:
-            abandon([copying])
-            abandon(spreads)
-        # A restored home logs everything again, so a copy of its log proves nothing.
-        if await tell_home(self._homes, home.name, copied) >= max(known.get(home.name, 0), 1):
-            return False
-        await self._copy.note_confirmed(home, copied)
-        tell_keepers(self._homes, home.name, copied)
-        return True
+        if self._copy is None:
+            if self._homes.rpc.identity.role == "operator" and kind is not Membership:
+                await await_confirmation(self._homes, home.name)
+            return True
+        undone_to = await await_confirmation(self._homes, home.name, ends_access)
+        if kind is Ending:  # It never changes, so its slot's heir has nothing to add.
+            await self._copy.read_to_the_end(home)
+        else:
+            await self._copy.catch_up(home, about=homed_with)
+        return undone_to < max(known.get(home.name, 0), 1)
 
     async def _commit(
         self,

@@ -12,7 +12,6 @@ from skerry.directory.log import Key, key_of
 from skerry.directory.nearby import NEXT_AFTER_S, abandon, first_region
 from skerry.directory.placement import hex_id_in, home_of
 from skerry.directory.procedures import COPY_NOW
-from skerry.directory.spreading import await_spread
 from skerry.mapper import Homes, replace
 from skerry.mapper.large_tables import resumable
 from skerry.models.directory import DirectoryRecord, Revocation
@@ -151,7 +150,7 @@ class EndingEditor(Editor):
                     with suppress(Refused):  # Even a 401, which this very change may have caused.
                         with suppress(Conflict):  # It has taken the same before.
                             await super().create(token, self._addressed_to(region, ending))
-                        await self._let_it_spread(ending, region)
+                        await self._let_the_home_hear(ending, region)
                         return outcome()
             return await attempt
         finally:
@@ -186,19 +185,6 @@ class EndingEditor(Editor):
             return looking.result() if looking.done() else regions
         finally:
             abandon([looking])
-
-    async def _let_it_spread(self, ending: Ending, region: Group) -> None:
-        """That region may fail next, as its home has."""
-        spreading = asyncio.ensure_future(await_spread(self._homes, region.name))
-        try:
-            await self._let_the_home_hear(ending, region)
-            await spreading
-        except SkerryError as error:
-            raise OutcomeUnknown(
-                f"{region.name} has stored the change, but cannot confirm it: {error}"
-            ) from None
-        finally:
-            abandon([spreading])
 
     async def _let_the_home_hear(self, ending: Ending, region: Group) -> None:
         """Or it could undo a later change, made where neither the site nor the home had heard."""

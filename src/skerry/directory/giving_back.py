@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from skerry.directory import log, passed_over, sweeping
+from skerry.directory import log, sweeping
 from skerry.directory.log import Cursor, LogBatch
 from skerry.directory.placement import origin_of
 from skerry.mapper import Homes, Lagging, Reader, replace
@@ -35,7 +35,7 @@ class CopyAsLog:
 
     def read(self, reader: Reader, cursors: list[Cursor]) -> list[LogBatch]:
         topology, batches = self._homes.topology, [self._batch(reader, c) for c in cursors[:1]]
-        return sweeping.with_survivors(topology, reader, cursors, batches, passed_over.KINDS)
+        return sweeping.with_survivors(topology, reader, cursors, batches)
 
     def _batch(self, reader: Reader, cursor: Cursor) -> LogBatch:
         origin, held = cursor.origin, log.position(reader, cursor.origin)

@@ -10,10 +10,11 @@ from collections.abc import Callable
 
 import msgspec
 
-from skerry.directory import endings, log, pacing, rules, sweeping
+from skerry.directory import beside_0_8, endings, log, pacing, rules, sweeping
 from skerry.directory.caller import Caller
 from skerry.directory.copy import Copy
 from skerry.directory.editor import name_taken
+from skerry.directory.gate import require_restored as require_restored
 from skerry.directory.lease import Lease
 from skerry.directory.left_endings import adopt_left_endings, require_can_leave
 from skerry.directory.placement import home_of
@@ -32,7 +33,6 @@ from skerry.directory.procedures import (
     may_read,
 )
 from skerry.directory.right_of_way import RightOfWay
-from skerry.directory.signed_batches import signed_for
 from skerry.directory.taking_back import unheard_name_holders
 from skerry.mapper import Homes, Reader, Transaction, carried_over, decode_record, encode_record
 from skerry.models.directory import DirectoryRecord, Membership, NameClaim
@@ -51,6 +51,7 @@ class DirectoryHome:
         self._check_token = check
         self._origin, self._lease = homes.topology.group(homes.group).number, lease
         self._right_of_way = RightOfWay(homes.runtime.clock.monotonic)
+        self._rate = pacing.FleetRate(homes)
         homes.serve_read(FETCH, self._fetch, may_read)
         homes.serve_read(CLAIMANT, self._claimant, may_read)
         homes.serve_read(READ_LOG, self._read_log, may_read)
@@ -62,8 +63,8 @@ class DirectoryHome:
     def _read_log(self, reader: Reader, cursors: list[log.Cursor]) -> list[log.LogBatch]:
         if any(cursor.origin == self._origin for cursor in cursors):
             self._require_last_word(reader)
-        batches = sweeping.read_log(self._topology, reader, cursors)
-        return signed_for(reader.peer, self._homes, reader, cursors, batches)
+        beside_0_8.hold_for_editor(self._homes, reader, cursors)
+        return sweeping.read_log(self._topology, reader, cursors)
 
     def _fetch(self, reader: Reader, address: Address) -> Stored:
         self._require_last_word(reader)
@@ -100,6 +101,7 @@ class DirectoryHome:
         after = None if change.body is None else _decode(kind, key, change.body, before)
         if before is None and after is None:
             raise NotFound(f"There is no such {_noun(kind)}.")
+        self._rate.admit(context, before, after)
         after = rules.vet(context, before, after)
 
         old_name, new_name = (r.unique_name if r else None for r in (before, after))
@@ -185,15 +187,6 @@ class DirectoryHome:
             raise Forbidden("Only a move changes a slot's home.")
         tenure.require_home(self._homes, reader, address.key[0])
         return kind
-
-
-def require_restored(reader: Reader, region: str = "The home region") -> None:
-    if log.is_restoring(reader):
-        raise Unavailable(
-            f"{region} was restored or lost its power, and is taking back its later changes "
-            "from other groups. Nothing was done. Try again; `skerry doctor` says whom it awaits.",
-            is_restoring=True,
-        )
 
 
 def _take(tx: Transaction, claim: Claim) -> None:

@@ -60,8 +60,7 @@ def _went_with_a_role(
     if grant and reader.row(Project, project_id) and not endings.pending(reader, grant):
         return False
     # A copy that is behind the credential's maker may only lack the role that it was made with.
-    held = home_position(topology, reader, project_id)
-    known = min(held.settled, held.confirmed)
+    known = home_position(topology, reader, project_id).settled
     # A position proves nothing while the slot is moving, but the two records date themselves.
     if grant and (project := reader.get(Project, project_id)):
         known = max(known, grant.sequence, project.sequence)

@@ -8,9 +8,8 @@ An edit moves its record's entry to the end, so a reader that is half-way has pa
 without it. A slower source still has it there, behind the reader. So a copy settles only at a
 source that is settled as far as any of its earlier sources had got, which is its horizon.
 
-A site shows only confirmed changes. So a home goes on sending an entry until the change that has
-replaced it is confirmed, or a site that missed both would show neither. If a large cascade has
-no room to keep it, the home sends word of it, and such a site refuses to show that record.
+A home's change first waits in a queue, and enters its log once the trustees have it (`gate.py`).
+So whatever a log or a copy has is confirmed, except for changes of the fleet map.
 
 Old deletions are trimmed. A copy that may have missed some is not settled past them until it has
 been told which records survive, and has dropped every other that is as old (`sweeping.py`).
@@ -22,13 +21,10 @@ So is a little of what each tenant writes, so that one who writes much holds up 
 
 from collections import Counter
 from collections.abc import Iterable, Mapping
-from heapq import merge
 from itertools import chain
-from operator import attrgetter
 
 import msgspec
 
-from skerry.directory import unconfirmed
 from skerry.mapper import Reader, Transaction, carried_over, decode_record, encode_record, replace
 from skerry.models import directory as models
 from skerry.models.directory import (
@@ -37,15 +33,16 @@ from skerry.models.directory import (
     LogEntry,
     LogPosition,
     LogTrim,
-    ReplacedEntry,
+    Mark,
+    OwnEntry,
     Republication,
 )
 from skerry.models.endings import Ending
 from skerry.models.kept_room import RoomReserve
 from skerry.models.moves import Handover, SlotTerms
 from skerry.models.plans import NamesPart, NetworkNames
+from skerry.models.recovery import Trustees
 from skerry.models.server_sets import ServerSet
-from skerry.runtime.batches import until_full
 from skerry.runtime.errors import Unavailable
 
 MAX_BATCH_ENTRIES = 500
@@ -56,8 +53,10 @@ PREVIEW_BYTES_A_TENANT, PREVIEW_BYTES_ALL_TENANTS = 2 << 10, 8 << 10
 """Besides the urgent entries, which that delays by an eighth of a second on the worst link."""
 PURGE = "purge"
 """The kind of an entry that ends a restore. What that undid counts as a trimmed deletion."""
-UNKEPT = "unkept"
-"""The kind of an entry that is sent in place of a replaced one that there was no room to keep."""
+_TERM = "term"
+"""The kind of an entry that only takes its log into a new term."""
+_GAP = 256
+"""Sequences left free before each transaction's, for changes of the map that must overtake it."""
 
 TERM_BITS = 52
 """A sequence is a time, below the term of the latest move that gave its region slots."""
@@ -102,7 +101,6 @@ _URGENT = {
         Ending,
     )
 }
-_NOT_READ_BY_CLIENTS = (models.Tick.schema.name, models.Membership.schema.name)
 _decode_key = msgspec.msgpack.Decoder(Key).decode
 
 
@@ -116,11 +114,11 @@ class Cursor(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Its LogTrim's, until it is settled past that; then 0."""
     previewed: int | None = None
     """How far past `sequence` it has had previews. None if it wants none."""
-    sets_aside: bool = False
-    """Only a source of 0.6.0 reads this. It then sends nothing past what a restore has lost."""
+    knows_gate: bool = False
     unconfirmed_after: int | None = None
+    """These two are for a reader of 0.8.0, which may hold a change that it has yet to show."""
     swept_to: bytes | None = None
-    """Its LogTrim's, with `floor`. None from a reader of 0.6.0."""
+    """Its LogTrim's, with `floor`."""
 
     @classmethod
     def at(cls, reader: Reader, origin: int, wants_preview: bool = False) -> "Cursor":
@@ -130,8 +128,7 @@ class Cursor(msgspec.Struct, frozen=True, array_like=True, gc=False):
         ahead = max(held.previewed - held.sequence, 0) if wants_preview else None
         unsettled = held.sequence - held.settled
         floor, swept_to = (trim.floor, trim.swept_to) if trim.floor > held.settled else (0, b"")
-        cursor = cls(origin, held.sequence, unsettled, floor, ahead)
-        return replace(cursor, unconfirmed_after=held.unconfirmed_after, swept_to=swept_to)
+        return cls(origin, held.sequence, unsettled, floor, ahead, True, None, swept_to)
 
     @classmethod
     def past_the_end(cls, reader: Reader, origin: int) -> "Cursor":
@@ -144,7 +141,7 @@ class Cursor(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     def afresh(self) -> "Cursor":
         """For a reader that trusts only what is settled, and then keeps to one source."""
-        return Cursor(self.origin, self.settled, 0, self.floor, swept_to=b"")
+        return Cursor(self.origin, self.settled, 0, self.floor, knows_gate=True, swept_to=b"")
 
     def past(self, batch: "LogBatch", floor: int) -> "Cursor":
         sequence = batch.entries[-1].sequence if batch.entries else self.sequence
@@ -158,13 +155,12 @@ class Cursor(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     def has_news(self, other: LogPosition | None) -> bool:
         return other is not None and (
-            self.is_behind(other)
-            or self.lacks_confirmation(other)
-            or self.lacks_preview(other.previewed)
+            self.lacks_batch(other) or self.lacks_preview(other.previewed)
         )
 
-    def lacks_confirmation(self, other: LogPosition) -> bool:
-        return self.unconfirmed_after is not None and other.confirmed > self.unconfirmed_after
+    def lacks_batch(self, other: LogPosition) -> bool:
+        doubted = self.unconfirmed_after
+        return self.is_behind(other) or (doubted is not None and other.reach > doubted)
 
     def lacks_preview(self, through: int) -> bool:
         return self.previewed is not None and through > self.sequence + self.previewed
@@ -176,14 +172,6 @@ class Span(msgspec.Struct, frozen=True, array_like=True):
     start: bytes
     end: bytes
     kinds: list[str] = []
-
-
-class Signature(msgspec.Struct, frozen=True, array_like=True):
-    """A region node's, on a batch for a reader that was settled to `since`."""
-
-    since: int
-    credential: bytes
-    proof: bytes
 
 
 class LogBatch(msgspec.Struct, frozen=True, array_like=True):
@@ -205,16 +193,14 @@ class LogBatch(msgspec.Struct, frozen=True, array_like=True):
     previewed: int = 0
     """In a preview: `early` has every urgent entry that the reader lacked, up to this sequence."""
     gaps: object = None
-    """Unused. A node of 0.6.0 sends and expects its own field in this place."""
+    """Unused. It keeps its place for 0.8.0."""
     horizon: int = 0
-    """How far the source, or any of its own sources, had got. A source of 0.6.0 does not say."""
+    """How far the source, or any of its own sources, had got."""
     confirmed: int = END
-    """No restore can undo the changes up to this sequence."""
+    """For a reader of 0.8.0."""
     span: Span | None = None
     forgotten: int | None = None
     """As in the source's LogTrim."""
-    signature: Signature | None = None
-    """For a site that may have to pass the batch on (`signed_batches.py`)."""
 
 
 def key_of(record: DirectoryRecord) -> Key:
@@ -235,16 +221,16 @@ def trimmed_to(reader: Reader, origin: int) -> int:
 
 def note_trim(tx: Transaction, origin: int, floor: int, forgotten: int) -> None:
     trim = before = trim_of(tx, origin)
-    if forgotten > _forgotten(trim):
+    if forgotten > forgotten_in(trim):
         missed = forgotten if forgotten > position(tx, origin).reach else trim.missed
         trim = replace(trim, forgotten=forgotten, missed=missed)
     if floor > trim.floor:
-        trim = replace(trim, floor=floor, swept_to=b"", forgotten=_forgotten(trim))
+        trim = replace(trim, floor=floor, swept_to=b"", forgotten=forgotten_in(trim))
     if trim != before:
         tx.put(trim)
 
 
-def _forgotten(told: LogTrim | LogBatch) -> int:
+def forgotten_in(told: LogTrim | LogBatch) -> int:
     return told.floor if told.forgotten is None else told.forgotten
 
 
@@ -256,19 +242,41 @@ def unswept(reader: Reader) -> dict[int, int]:
 
 def version(reader: Reader, origin: int, kind: type[DirectoryRecord], key: Key) -> int:
     """At its home: the sequence of a record's last change, a deletion included. It never falls."""
-    entry = reader.get(LogEntry, kind.schema.name, msgspec.msgpack.encode(key))
-    return entry.sequence if entry else trimmed_to(reader, origin)
+    name, packed = kind.schema.name, msgspec.msgpack.encode(key)
+    own = reader.query(OwnEntry).where(kind=name, key=packed)
+    known = (*own, reader.get(LogEntry, name, packed))
+    return max((each.sequence for each in known if each), default=0) or trimmed_to(reader, origin)
+
+
+def end_of(reader: Reader, origin: int) -> int:
+    """At its home: the sequence of the last change, confirmed or not."""
+    last = reader.last(OwnEntry)
+    return max(position(reader, origin).sequence, last.sequence if last else 0)
+
+
+def queued(reader: Reader, origin: int) -> Iterable[OwnEntry]:
+    """At its home: the changes that wait for the trustees."""
+    return reader.query(OwnEntry).where(sequence__gt=position(reader, origin).sequence)
 
 
 def next_sequence(tx: Transaction, origin: int) -> int:
-    # An entry would take the log's end past whatever a mistaken vouch has lost.
     # A restored region must be ahead of its readers, even if its clock was. A restore's revision
     # is: it counts over a million a second, and is past that of any earlier restore.
-    last = position(tx, origin).sequence
+    last, newest = end_of(tx, origin), tx.last(OwnEntry)
+    is_first = _is_gated(tx, origin) and not (newest and newest.revision == tx.revision)
     return max(
-        last + 1,
+        last + (_GAP if is_first else 1),
         (term_of(last) << TERM_BITS) + max(tx.now_ms * 1000, tx.restored_at) % (1 << TERM_BITS),
     )
+
+
+def _is_gated(tx: Transaction, origin: int) -> bool:
+    """A restored region shows nothing anyway. A new fleet must be set up before any site runs."""
+    mark = tx.get(Mark, origin)
+    if mark is None or not mark.is_whole or is_restoring(tx):
+        return False
+    has_queue = end_of(tx, origin) > position(tx, origin).sequence
+    return has_queue or tx.peer.role == "site" or tx.last(Trustees) is not None
 
 
 def term_of(sequence: int) -> int:
@@ -277,9 +285,8 @@ def term_of(sequence: int) -> int:
 
 def enter_term(tx: Transaction, origin: int, term: int) -> None:
     """From now on this log's sequences follow all that a slot's former homes have or will use."""
-    held, first = position(tx, origin), term << TERM_BITS
-    if held.sequence < first:
-        tx.put(as_whole(replace(held, sequence=first, settled=first)))
+    if end_of(tx, origin) < (first := term << TERM_BITS):
+        _log(tx, origin, first, _TERM, (str(origin),), None)
 
 
 def is_outdated(reader: Reader, entry: LogEntry | EarlyEntry) -> bool:
@@ -308,7 +315,7 @@ def is_taken_over(reader: Reader, origin: int, kind: type[DirectoryRecord], key:
     """
     address = kind.schema.name, msgspec.msgpack.encode(key)
     known = (reader.get(LogEntry, *address), reader.get(EarlyEntry, *address))
-    term = term_of(position(reader, origin).sequence)
+    term = term_of(end_of(reader, origin))
     return any(each and each.origin != origin and term_of(each.sequence) > term for each in known)
 
 
@@ -322,66 +329,24 @@ def append(
     """At its home, store a record or delete it, and log that. Returns it as logged."""
     if is_taken_over(tx, origin, kind, key):
         raise Unavailable("Another region is taking this record over. Nothing was done. Try again.")
-    sequence = next_sequence(tx, origin)
+    is_map = kind is models.Membership
+    sequence = (_ahead_of_queue if is_map else next_sequence)(tx, origin)
     body = None
     if record is not None:
         body = encode_record(replace(record, sequence=sequence, revision=0))
         if old_row := tx.row(kind, *key):
             body = carried_over(body, old_row)
-    old = tx.get(LogEntry, kind.schema.name, msgspec.msgpack.encode(key))
-    has_room = tx.has_room
     _store(tx, kind, key, body)
     _log(tx, origin, sequence, kind.schema.name, key, body)
-    if old and old.origin == origin and old.kind not in _NOT_READ_BY_CLIENTS:
-        _keep_replaced(tx, old if has_room else _word_of(old, sequence), sequence)
     return body
 
 
-def _word_of(old: LogEntry, replaced_at: int) -> LogEntry:
-    if old.body is None:
-        return old
-    keys = unconfirmed.keys_of(decode_record(KINDS[old.kind], old.body))
-    key = str(replaced_at), old.kind, *entry_key(old)
-    encode = msgspec.msgpack.encode
-    return replace(old, kind=UNKEPT, key=encode(key), body=encode(keys))
-
-
-def _note_missed(tx: Transaction, batch: LogBatch, entry: LogEntry, confirmed: int) -> None:
-    """At a site, for an entry that it will not store: the version to show may be that one."""
-    if entry.kind == UNKEPT and entry.body:
-        replaced_at, name, *key = entry_key(entry)
-        if int(replaced_at) > confirmed and name in KINDS:
-            keys = msgspec.msgpack.decode(entry.body, type=list[bytes])
-            held = tx.get(KINDS[name], *key)
-            unconfirmed.note_unknown(tx, entry.origin, int(replaced_at), held, keys)
-    elif (kind := KINDS.get(entry.kind)) and (early := tx.get(EarlyEntry, entry.kind, entry.key)):
-        # A source that knows less might send one that a confirmed change has since replaced.
-        is_known = batch.horizon >= early.sequence and batch.confirmed >= confirmed
-        if is_known and entry.sequence < early.sequence:
-            unconfirmed.slip_in(tx, entry, early, kind, entry_key(entry), confirmed)
-
-
-def _keep_replaced(tx: Transaction, old: LogEntry, replaced_at: int) -> None:
-    if position(tx, old.origin).confirmed < replaced_at:
-        kept = ReplacedEntry(
-            sequence=old.sequence,
-            replaced_at=replaced_at,
-            origin=old.origin,
-            kind=old.kind,
-            key=old.key,
-            body=old.body,
-        )
-        tx.put(kept)
-
-
-def confirm_own(tx: Transaction, origin: int, copied: int) -> None:
-    """At a home whose log is safely copied that far."""
-    held = position(tx, origin)
-    if (moved := confirmed_to(held, max(copied, held.confirmed))) != held:
-        tx.put(moved)
-    spent = tx.query(ReplacedEntry).where(replaced_at__lte=moved.confirmed)
-    for entry in spent.limit(MAX_BATCH_ENTRIES).all():
-        tx.delete(entry)
+def _ahead_of_queue(tx: Transaction, origin: int) -> int:
+    """The trustees may be waiting for this change. It never closes the gap (`Gate._confirmed`)."""
+    first, free = next(iter(queued(tx, origin)), None), position(tx, origin).sequence + 1
+    if first and first.sequence <= free + 1:
+        raise Unavailable("Earlier changes wait for the trustees. Nothing was done. Try again.")
+    return free if first else next_sequence(tx, origin)
 
 
 def append_purge(tx: Transaction, origin: int, floor: int) -> None:
@@ -407,48 +372,16 @@ def read(reader: Reader, cursors: list[Cursor]) -> list[LogBatch]:
         if cursor.lacks_preview(through) and not (is_whole and through == held.sequence):
             previews.append(_preview(reader, cursor, through))
     sent = previews if any(preview.early for preview in previews) else previews + batches
-    asked = {cursor.origin: cursor for cursor in cursors}
-    return [
-        replace(
-            each,
-            confirmed=_confirmed_for(reader, asked[each.origin]),
-            forgotten=_forgotten(trim_of(reader, each.origin)),
-        )
-        for each in sent
-    ]
+    return [replace(each, forgotten=forgotten_in(trim_of(reader, each.origin))) for each in sent]
 
 
-def _confirmed_for(reader: Reader, cursor: Cursor) -> int:
-    """Nothing, while the reader may still hold a change that a restore has undone."""
-    is_in_doubt = cursor.unconfirmed_after is not None
-    if is_in_doubt and was_restored_after(reader, cursor.origin, cursor.settled):
-        return 0
-    return position(reader, cursor.origin).confirmed
-
-
-def was_restored_after(reader: Reader, origin: int, sequence: int) -> bool:
-    """At a region: whether a restore ends later in that log."""
-    purges = reader.query(LogEntry).where(kind=PURGE)
-    return any(purge.origin == origin and purge.sequence > sequence for purge in purges)
-
-
-def _entries_after(reader: Reader, origin: int, sequence: int) -> Iterable[LogEntry]:
-    held = position(reader, origin)
-    logged = reader.query(LogEntry).where(origin=origin, sequence__gt=sequence)
-    if held.unconfirmed_after is None:
-        return logged
-    kept = reader.query(ReplacedEntry).where(origin=origin, sequence__gt=sequence)
-    replaced = (
-        LogEntry(kind=e.kind, key=e.key, origin=origin, sequence=e.sequence, body=e.body)
-        for e in kept
-        if e.replaced_at > held.confirmed
-    )
-    return merge(replaced, logged, key=attrgetter("sequence"))
+def entries_after(reader: Reader, origin: int, sequence: int) -> Iterable[LogEntry]:
+    return reader.query(LogEntry).where(origin=origin, sequence__gt=sequence)
 
 
 def _preview(reader: Reader, cursor: Cursor, through: int) -> LogBatch:
     origin, start = cursor.origin, cursor.sequence + (cursor.previewed or 0)
-    logged = _entries_after(reader, origin, start)
+    logged = entries_after(reader, origin, start)
     ahead = reader.query(EarlyEntry).where(origin=origin, sequence__gt=start)
     entries: Iterable[LogEntry | EarlyEntry] = chain(logged, ahead)
     early: list[EarlyEntry] = []
@@ -493,11 +426,11 @@ def _in_order(reader: Reader, cursors: list[Cursor]) -> list[LogBatch]:
     room_entries, room_bytes = MAX_BATCH_ENTRIES, MAX_BATCH_BYTES
     for cursor in cursors:
         held = position(reader, cursor.origin)
-        if not (cursor.is_behind(held) or cursor.lacks_confirmation(held)):
+        if not cursor.lacks_batch(held):
             continue
         floor = _floor_for(reader, cursor)
         batch = begin_batch(held, cursor, floor)
-        for entry in _entries_after(reader, held.origin, cursor.sequence):
+        for entry in entries_after(reader, held.origin, cursor.sequence):
             if room_entries <= 0 or room_bytes <= 0:
                 return [*batches, batch]
             batch.entries.append(entry)
@@ -573,24 +506,15 @@ def apply(tx: Transaction, batch: LogBatch, keep_log: bool, is_own: bool = False
     held = position(tx, batch.origin)
     if batch.after > held.sequence:
         return
-    confirmed = END if is_own else max(held.confirmed, batch.confirmed)
-    if not keep_log:
-        confirmed = unconfirmed.release(tx, batch.origin, confirmed)
-        batch = _within_room(tx, batch, confirmed)
     fresh = _lacked(tx, batch, is_own)
-    for missed in () if keep_log else fresh:
-        if missed.kind == UNKEPT or held.previewed > held.sequence:
-            _note_missed(tx, batch, missed, confirmed)
     for entry in news(tx, batch, is_own):
         # A kind from a later version is passed on to others, but not stored as a record.
-        if kind := KINDS.get(entry.kind):
-            if entry.sequence > confirmed and not keep_log:
-                keep_former(tx, entry)
-            _store(tx, kind, entry_key(entry), entry.body)
+        if entry.kind in KINDS:
+            store_record(tx, entry)
         if isinstance(entry, EarlyEntry):
             tx.put(entry)
     for entry in fresh if keep_log else ():
-        if entry.kind != UNKEPT and not is_outdated(tx, entry):
+        if not is_outdated(tx, entry):
             tx.put(entry)
     # The log may end in a deletion that was trimmed.
     ends = (fresh[-1].sequence if fresh else 0, batch.settled or 0, batch.floor * bool(batch.span))
@@ -602,50 +526,27 @@ def apply(tx: Transaction, batch: LogBatch, keep_log: bool, is_own: bool = False
         settled = min(settled, trim.floor - 1)
     previewed, horizon = max(held.previewed, batch.previewed), max(held.horizon, batch.horizon)
     moved = replace(held, sequence=sequence, settled=settled, previewed=previewed, horizon=horizon)
-    moved = as_whole(moved) if held.is_whole else moved
-    # A restore waits for every other region, so what one of those holds is confirmed.
-    moved = confirmed_to(moved, max(confirmed, settled) if keep_log else confirmed)
     if moved != held:
-        tx.put(moved)
+        move_to(tx, moved)
+    if previewed > held.sequence:
         for early in tx.query(EarlyEntry).where(origin=held.origin, sequence__lte=sequence).all():
             tx.delete(early)
+
+
+def move_to(tx: Transaction, held: LogPosition) -> None:
+    tx.put(replace(held, whole_at=(held.settled, held.sequence, held.previewed)))
 
 
 def _note_trims(tx: Transaction, batch: LogBatch, fresh: list[LogEntry]) -> LogTrim:
     """The batch's span has been swept."""
     floors = [batch.floor, *(entry.sequence for entry in fresh if entry.kind == PURGE)]
-    if due := tx.get(models.DuePurge, batch.origin):
-        floors.append(due.sequence)
-        tx.delete(due)
     settled = position(tx, batch.origin).settled
-    floor, forgotten = (n if n > settled else 0 for n in (max(floors), _forgotten(batch)))
+    floor, forgotten = (n if n > settled else 0 for n in (max(floors), forgotten_in(batch)))
     note_trim(tx, batch.origin, floor, forgotten)
     trim, span = trim_of(tx, batch.origin), batch.span
     if span and 0 < trim.floor <= batch.floor and span.start <= trim.swept_to < span.end:
         return tx.put(replace(trim, swept_to=span.end))
     return trim
-
-
-def as_whole(held: LogPosition) -> LogPosition:
-    return replace(held, whole_at=(held.settled, held.sequence, held.previewed))
-
-
-def confirmed_to(held: LogPosition, sequence: int) -> LogPosition:
-    return replace(held, unconfirmed_after=sequence if sequence < held.reach else None)
-
-
-def _within_room(reader: Reader, batch: LogBatch, confirmed: int) -> LogBatch:
-    """A small entry may replace a large record, which is kept. The rest will be read again."""
-
-    def kept_bytes(entry: LogEntry | EarlyEntry) -> int:
-        kind = KINDS.get(entry.kind) if entry.sequence > confirmed else None
-        return len((kind and reader.row(kind, *entry_key(entry))) or b"")
-
-    if len(entries := list(until_full(batch.entries, kept_bytes))) < len(batch.entries):
-        return replace(batch, entries=entries, settled=None, span=None)
-    if len(early := list(until_full(batch.early, kept_bytes))) < len(batch.early):
-        return replace(batch, early=early, previewed=early[-1].sequence)
-    return batch
 
 
 def entry_key(entry: LogEntry | EarlyEntry) -> Key:
@@ -656,25 +557,29 @@ def _log(
     tx: Transaction, origin: int, sequence: int, kind: str, key: Key, body: bytes | None
 ) -> None:
     packed = msgspec.msgpack.encode(key)
-    tx.put(LogEntry(kind=kind, key=packed, origin=origin, sequence=sequence, body=body))
-    # Until time is counted, a node of 0.6.0 may lead some group, and would pass on no confirmation.
-    is_shown = is_restoring(tx) or tx.last(models.Tick) is None
-    held = position(tx, origin)
-    is_shown |= kind in _NOT_READ_BY_CLIENTS and held.unconfirmed_after is None
-    end = as_whole(LogPosition(origin=origin, sequence=sequence, settled=sequence))
-    tx.put(confirmed_to(end, END if is_shown else held.confirmed))
+    entry = OwnEntry(sequence=sequence, kind=kind, key=packed, body=body)
+    if kind != models.Membership.schema.name and _is_gated(tx, origin):
+        tx.put(entry)
+    else:
+        publish(tx, as_logged(origin, entry))
 
 
-def keep_former(tx: Transaction, entry: LogEntry | EarlyEntry) -> None:
-    """At a site, before it stores a change that is not confirmed."""
+def as_logged(origin: int, own: OwnEntry) -> LogEntry:
+    return LogEntry(kind=own.kind, key=own.key, origin=origin, sequence=own.sequence, body=own.body)
+
+
+def publish(tx: Transaction, entry: LogEntry) -> None:
+    """At its home. If that was declared lost, it may have its heir's entry in the same place."""
+    held = tx.get(LogEntry, entry.kind, entry.key)
+    if held is None or term_of(held.sequence) <= term_of(entry.sequence):
+        tx.put(entry)
+    move_to(tx, LogPosition(origin=entry.origin, sequence=entry.sequence, settled=entry.sequence))
+
+
+def store_record(tx: Transaction, entry: LogEntry | EarlyEntry) -> None:
+    """With no change to the log."""
     kind = KINDS[entry.kind]
-    new = None if entry.body is None else decode_record(kind, entry.body)
-    unconfirmed.keep_former(tx, entry.origin, entry.sequence, tx.get(kind, *entry_key(entry)), new)
-
-
-def store_record(tx: Transaction, entry: LogEntry) -> None:
-    """Out of its turn, and with no change to the log."""
-    _store(tx, KINDS[entry.kind], entry_key(entry), entry.body)
+    _store(tx, kind, () if entry.body else entry_key(entry), entry.body)
 
 
 def _note_terms(tx: Transaction, handover: Handover) -> None:

@@ -37,9 +37,9 @@ class Change(msgspec.Struct, frozen=True, array_like=True):
     lapsed: Holder | None = None
     """A claim on the record's new name that was found to be void."""
     sets: object = None
-    """Unused. A node of 0.6.0 sends and expects its own field in this place."""
+    """Unused. It keeps its place for 0.8.0."""
     name_home: str | None = None
-    """Where the editor has claimed that name, if anywhere. None from 0.6.0."""
+    """Where the editor has claimed that name, if anywhere."""
 
 
 class Claim(msgspec.Struct, frozen=True, array_like=True):
@@ -72,11 +72,6 @@ DROP = Procedure[list[Casualty], None]("directory.drop", list[Casualty], None)
 POSITION = Procedure[int, LogPosition]("directory.position", int, LogPosition)
 # It returns once the group's copy has all that the named region had logged, with its end.
 COPY_NOW = Method[str, int]("directory.copy_now", str, int)
-# It tells a home how far its log is safely copied. Every change that the home has made since its
-# latest restore has a later sequence than the answer.
-CONFIRM = Procedure[int, int]("directory.confirm", int, int)
-# It tells a keeper how far the named region's log is confirmed.
-CONFIRMED = Method[tuple[str, int], None]("directory.confirmed", tuple[str, int], None)
 
 
 def may_read(peer: Identity) -> bool:

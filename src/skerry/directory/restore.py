@@ -1,9 +1,8 @@
 """A region that was restored from a backup, while the fleet holds copies of what it forgot.
 
-It decides nothing until it has taken its own log back from the other groups (`taking_back.py`).
-Then it logs every record again, and tells all copies to drop whatever is older. So a confirmed
-change survives unless only groups that the operator gave up had it. Any other that it did not find
-is undone everywhere.
+It decides nothing until it has taken its own log back (`taking_back.py`). Then it logs every record
+again, deposits that, and tells all copies to drop whatever is older. So a confirmed change survives
+unless its trustees' copies are lost too. Any other that it did not find is undone everywhere.
 
 The operator has told its nodes the whole fleet map. That goes into the log in the same step, so
 no copy ever hears of a revoked machine or a retired site as a member again.
@@ -13,12 +12,11 @@ import asyncio
 from contextlib import suppress
 from functools import partial
 
-from skerry.directory import log, sweeping
+from skerry.directory import log, marks, sweeping
 from skerry.directory.copy import Copy
-from skerry.directory.home import require_restored
+from skerry.directory.gate import Gate
 from skerry.directory.moves.giving import close_again
 from skerry.directory.placement import home_of
-from skerry.directory.procedures import CONFIRM, may_read
 from skerry.directory.taking_back import RETRY_S, Search, search_of, unheard_name_holders
 from skerry.mapper import Homes, Reader, Transaction, replace
 from skerry.models.directory import (
@@ -33,30 +31,21 @@ from skerry.models.directory import (
 )
 from skerry.models.quota import Ledger
 from skerry.net.topology import Group
-from skerry.recovery import Resource, is_first_try, tenure
+from skerry.recovery import Resource, tenure
 from skerry.runtime.errors import SkerryError
 
-LOOK_EVERY_S = 0.05
 RECORDS_A_STEP = 150
 _NAMES = Resource("unique names")
 
 
 class Restorer:
-    def __init__(self, homes: Homes, copy: Copy) -> None:
-        self._homes, self._copy = homes, copy
+    def __init__(self, homes: Homes, copy: Copy, gate: Gate) -> None:
+        self._homes, self._copy, self._gate = homes, copy, gate
         self._region = homes.topology.group(homes.group)
         # A region has no hosts, and only a silent site may know that its disks went back.
         homes.replica.take_blackouts_for_losses()
         self._keep_names = tenure.after_each_move(homes, self._recover_names)
         homes.while_leading(self._run)
-        homes.serve_write(CONFIRM, self._confirm, may_read)
-
-    def _confirm(self, tx: Transaction, copied: int) -> int:
-        """A count from before a restore confirms nothing, as every later sequence is past it."""
-        require_restored(tx)
-        log.confirm_own(tx, self._region.number, copied)
-        republication = tx.get(Republication, tx.restored_at)
-        return republication.floor if republication else 0
 
     async def _run(self) -> None:
         homes = self._homes
@@ -64,12 +53,12 @@ class Restorer:
             Republication, homes.local.restored_at
         ):
             await Search(homes, self._copy).run()
-        while is_first_try(homes.local) and log.is_restoring(homes.local):
-            await asyncio.sleep(LOOK_EVERY_S)
         while log.is_restoring(homes.local):
             try:
                 if await homes.write_now(self._republish_some):
                     await self._claim_names()
+                    await homes.write_now(self._purge)
+                    await self._gate.until_deposited()
                     await homes.write_now(self._end)
             except SkerryError:
                 await asyncio.sleep(RETRY_S)
@@ -109,6 +98,7 @@ class Restorer:
         if (progress := tx.get(Republication, tx.restored_at)) is None:
             floor = log.next_sequence(tx, origin) - 1
             progress = tx.put(Republication(restored_at=tx.restored_at, floor=floor))
+            marks.begin_again(tx, origin, floor, is_whole=search_of(tx).has_log)
         if (
             previewed := tx.query(EarlyEntry)
             .where(origin=origin)
@@ -142,9 +132,12 @@ class Restorer:
             log.append(tx, origin, Membership, (group.name,), record)
         return not groups
 
-    def _end(self, tx: Transaction) -> None:
+    def _purge(self, tx: Transaction) -> None:
         if progress := tx.get(Republication, tx.restored_at):
             log.append_purge(tx, self._region.number, progress.floor)
+
+    def _end(self, tx: Transaction) -> None:
+        if progress := tx.get(Republication, tx.restored_at):
             tx.put(replace(progress, is_done=True))
             close_again(self._homes, tx)
 

@@ -7,8 +7,6 @@ from skerry.directory.beat import FeedSource
 from skerry.directory.belongings import KeyPairs, ServerGroups
 from skerry.directory.caller import Caller
 from skerry.directory.catalog import Flavors, Images
-from skerry.directory.confirming import Confirmer
-from skerry.directory.copied import confirm_own_log
 from skerry.directory.copy import Copy
 from skerry.directory.editor import Editor
 from skerry.directory.ending_editor import EndingEditor, carry_out_endings
@@ -16,17 +14,12 @@ from skerry.directory.feed import FeedReader
 from skerry.directory.home import DirectoryHome
 from skerry.directory.lease import Lease, serve_leases
 from skerry.directory.membership import Memberships, keep_topology_current
-from skerry.directory.migration import migrate_region
 from skerry.directory.moves.aftermath import tidy_copy
 from skerry.directory.moves.fencing import serve_fences
 from skerry.directory.moves.heir import serve_standing
-from skerry.directory.new_kinds import serve_new_kinds
 from skerry.directory.opening import Opener, serve_openings
 from skerry.directory.permits import Permits
-from skerry.directory.rereading import reread_when_elected
-from skerry.directory.restore import Restorer
 from skerry.directory.restored_site import RestoredSite
-from skerry.directory.spreading import Spreader
 from skerry.directory.stamps import Stamps
 from skerry.directory.ticks import Ticker
 from skerry.directory.trimming import Trimmer
@@ -49,8 +42,6 @@ class Directory:
         stamps, permits = Stamps(homes), Permits(homes.runtime)
         stamps.serve()
         FeedReader(homes, copy, stamps, permits)
-        Confirmer(homes, copy, permits)
-        reread_when_elected(homes)
         serve_fences(homes)
         serve_leases(homes)
         serve_standing(homes)
@@ -59,15 +50,10 @@ class Directory:
             lease = Lease(homes, permits)
             DirectoryHome(homes, copy, check, lease)
             beside_0_8.serve(homes, FeedSource(homes, lease, stamps), stamps)
-            Spreader(homes)
-            confirm_own_log(homes)
-            serve_new_kinds(homes)
-            Restorer(homes, copy)
             Trimmer(homes)
             Ticker(homes)
             carry_out_endings(homes)
             copy.cascades.follow()
-            migrate_region(homes)
             serve_openings(homes)
         else:
             beside_0_8.ignore_warnings(homes)

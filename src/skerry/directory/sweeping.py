@@ -6,19 +6,19 @@ The reader drops its other records in that range that are as old as the missed d
 """
 
 from collections import defaultdict
-from collections.abc import Collection, Iterator
+from collections.abc import Iterator
 from hashlib import blake2b
 from itertools import islice
 
 import msgspec
 
-from skerry.directory import log, new_kinds
+from skerry.directory import log
 from skerry.directory.log import LAST_KEY, Cursor, LogBatch, Span
 from skerry.directory.placement import origin_of
 from skerry.directory.procedures import Address, Casualty
 from skerry.mapper import Homes, Reader, replace
 from skerry.mapper.large_tables import resumable
-from skerry.models.directory import DirectoryRecord
+from skerry.models.directory import DirectoryRecord, Mark
 from skerry.models.moves import Handover
 from skerry.net.topology import Topology
 
@@ -29,20 +29,8 @@ _Survivor = tuple[list[int], int, bytes]
 
 
 def read_log(topology: Topology, reader: Reader, cursors: list[Cursor]) -> list[LogBatch]:
-    """At a region: what it has past these cursors, with the survivors that they need.
-
-    It lists none for a log of which its copy is not whole, so the reader asks again.
-    """
-    batches = log.read(reader, cursors)
-    sure = {b.origin for b in batches if b.floor and log.position(reader, b.origin).is_whole}
-    return with_survivors(topology, reader, [c for c in cursors if c.origin in sure], batches, ())
-
-
-def give_log_back(topology: Topology, reader: Reader, cursors: list[Cursor]) -> list[LogBatch]:
-    """The same for a restore, which cannot wait, as this region may be restoring too."""
-    batches = log.read(reader, cursors)
-    is_unsure = any(b.floor and not log.position(reader, b.origin).is_whole for b in batches)
-    return with_survivors(topology, reader, cursors, batches, new_kinds.KINDS * is_unsure)
+    """At a region: what it has past these cursors, with the survivors that they need."""
+    return with_survivors(topology, reader, cursors, log.read(reader, cursors))
 
 
 def with_survivors(
@@ -50,7 +38,6 @@ def with_survivors(
     reader: Reader,
     cursors: list[Cursor],
     batches: list[LogBatch],
-    unsure_of: Collection[type[DirectoryRecord]],
 ) -> list[LogBatch]:
     """One page serves every log, as their records lie mixed."""
     swept_to = {each.origin: each.swept_to for each in cursors if each.sequence != log.END}
@@ -63,15 +50,21 @@ def with_survivors(
     if not starts:
         return batches
     start = min(each or b"" for each in starts.values())
-    kinds = [name for name, kind in log.KINDS.items() if kind not in unsure_of]
-    # A reader of 0.6.0 takes any list for the whole.
-    size = None if None in starts.values() else PAGE_RECORDS
-    rest = Span(start, LAST_KEY, kinds)
+    rest = Span(start, LAST_KEY, list(log.KINDS))
     begun = [
-        replace(batch, survivors=[], span=rest) if batch.origin in starts else batch
+        replace(batch, survivors=_doomed(reader, batch.origin), span=rest)
+        if batch.origin in starts
+        else batch
         for batch in batches
     ]
-    return _with_more(reader, begun, list(islice(_survivors(topology, reader, rest), size)), size)
+    found = list(islice(_survivors(topology, reader, rest), PAGE_RECORDS))
+    return _with_more(reader, begun, found, PAGE_RECORDS)
+
+
+def _doomed(reader: Reader, origin: int) -> list[int]:
+    """At their home, the records that are gone but whose deletions are not confirmed."""
+    queued = log.queued(reader, origin) if reader.row(Mark, origin) else ()
+    return [tag_of(each.kind, each.key) for each in queued if each.body is None]
 
 
 async def lengthened(homes: Homes, batches: list[LogBatch]) -> list[LogBatch]:
@@ -92,7 +85,7 @@ def _survivors(topology: Topology, reader: Reader, span: Span) -> Iterator[_Surv
 
 
 def _with_more(
-    reader: Reader, batches: list[LogBatch], found: list[_Survivor], most: int | None
+    reader: Reader, batches: list[LogBatch], found: list[_Survivor], most: int
 ) -> list[LogBatch]:
     """Those that are unfinished come last, as a reader pauses after a last one that is settled."""
     end, tags = found[-1][2] if len(found) == most else LAST_KEY, defaultdict[int, list[int]](list)
@@ -114,7 +107,7 @@ async def casualties(homes: Homes, pages: list[LogBatch]) -> list[Casualty]:
     """This copy's records that those pages show to be deleted."""
 
     def steps(span: Span) -> Iterator[Casualty | None]:
-        known = {p.origin: (p.floor, set(p.survivors or ())) for p in pages if span_of(p) == span}
+        known = {p.origin: (p.floor, set(p.survivors or ())) for p in pages if p.span == span}
         for record in records_in(homes.local, span):
             floor, survivors = known.get(origin_of(homes.topology, record), (-1, set()))
             is_gone = record.sequence <= floor and _tag_of(record) not in survivors
@@ -124,15 +117,10 @@ async def casualties(homes: Homes, pages: list[LogBatch]) -> list[Casualty]:
                 else None
             )
 
-    spans = list(map(span_of, pages))
+    spans = [page.span for page in pages if page.span]
     distinct = (span for place, span in enumerate(spans) if spans.index(span) == place)
     found = (step for span in distinct for step in steps(span))
     return await homes.runtime.long_work.collect("sweep", found)
-
-
-def span_of(page: LogBatch) -> Span:
-    """A source of 0.6.0 lists every survivor at once."""
-    return page.span or everything()
 
 
 def everything() -> Span:
@@ -155,5 +143,8 @@ def _origins_of(topology: Topology, record: DirectoryRecord) -> list[int]:
 
 
 def _tag_of(record: DirectoryRecord) -> int:
-    named = record.schema.name.encode() + msgspec.msgpack.encode(log.key_of(record))
-    return int.from_bytes(blake2b(named, digest_size=8).digest())
+    return tag_of(record.schema.name, msgspec.msgpack.encode(log.key_of(record)))
+
+
+def tag_of(kind: str, packed_key: bytes) -> int:
+    return int.from_bytes(blake2b(kind.encode() + packed_key, digest_size=8).digest())

@@ -1,14 +1,13 @@
 """How a region that went back in time finds the changes that it has forgotten.
 
-It waits for every other region, until the operator gives one up. It cannot wait for every site, as
-one is always cut. So it goes on once half have answered, and enough of those where its own nodes
-stand that it has every confirmed change (`copied.py`).
+Its trustees have every confirmed change. It also waits for every other region, until the operator
+gives one up, as their records may hold names that are settled here.
+
+The trustees' copies may be lost, or be from 0.8.0, which had no directory in them. It then also
+waits for half of all sites, and for most of those where its own nodes stand (`keepers.py`).
 
 A site's word could make anybody an admin. So it counts only where a region's node stands, whose
 keys allow that anyway, or if the operator trusts it. If another site claims more, the region waits.
-
-A site whose copy is not whole would take the log past records that only others have. So it is read
-last, once enough groups have answered and those records are merged from them all (`new_kinds.py`).
 """
 
 import asyncio
@@ -18,20 +17,21 @@ from functools import partial
 
 import msgspec
 
-from skerry.directory import log, new_kinds, sweeping
-from skerry.directory.copied import could_hide_a_change
+from skerry.directory import log, marks, sweeping
 from skerry.directory.copy import STEP_TIMEOUT_S, Copy
 from skerry.directory.giving_back import CopyAsLog
+from skerry.directory.keepers import could_hide_a_change
 from skerry.directory.log import Cursor, LogBatch
-from skerry.directory.migration import Gaps, has_outlived_old_endpoints, stranded_sites
 from skerry.directory.nearby import abandon
 from skerry.directory.procedures import POSITION, may_read
 from skerry.directory.standing import DIRECTORY
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
-from skerry.models.directory import EarlyEntry, LogPosition
+from skerry.models.directory import EarlyEntry, LogPosition, Tick
 from skerry.models.restores import TakingBack
 from skerry.net.rpc import operators, regions
 from skerry.net.topology import Group, Topology
+from skerry.recovery import DEPOSITS
+from skerry.recovery.deposits.taking_back import FIRST_TRY_S
 from skerry.runtime.errors import SkerryError
 
 SITE_PATIENCE_S = 8.0
@@ -52,15 +52,12 @@ class Word(msgspec.Struct, frozen=True):
 class Progress(msgspec.Struct, frozen=True):
     search: TakingBack
     is_done: bool
-    awaited: tuple[str, ...] = ()
-    """Only from 0.6.0: the sites that it went on without, and has yet to settle with."""
 
 
 class Share(msgspec.Struct, frozen=True):
     position: LogPosition
     is_whole: bool
     """False if the site has never caught up, or has itself gone back since."""
-    gaps: Gaps | None = None
 
 
 GIVE_WORD = Procedure[Word, Progress]("directory.give_word", Word, Progress)
@@ -69,7 +66,6 @@ _SHARE = Procedure[int, Share]("directory.share", int, Share)
 _TAKE_BACK = Procedure[list[Cursor], list[LogBatch]](
     "directory.take_back", list[Cursor], list[LogBatch]
 )
-# A site's, under a name that 0.6.0 lacks, whose nodes would show every new kind as deleted.
 _TAKE_COPY = Procedure[list[Cursor], list[LogBatch]](
     "directory.take_copy", list[Cursor], list[LogBatch]
 )
@@ -104,21 +100,17 @@ def _give_word(tx: Transaction, word: Word) -> Progress:
 
 def _share(reader: Reader, origin: int) -> Share:
     held = log.position(reader, origin)
-    return Share(
-        held, held.settled > 0 and not DIRECTORY.is_pending(reader), reader.get(Gaps, origin)
-    )
+    return Share(held, held.settled > 0 and not DIRECTORY.is_pending(reader))
 
 
 def serve_taking_back(homes: Homes) -> None:
     homes.serve_read(POSITION, log.position, may_read)
     homes.serve_read(_TAKE_EARLY, _read_early, regions)
     if homes.rpc.identity.role == "region":
-        homes.serve_read(_TAKE_BACK, partial(sweeping.give_log_back, homes.topology), regions)
+        homes.serve_read(_TAKE_BACK, partial(sweeping.read_log, homes.topology), regions)
         homes.serve_write(GIVE_WORD, _give_word, operators)
     else:
-        copy = CopyAsLog(homes)
-        homes.serve_read(_TAKE_COPY, copy.read, regions)
-        homes.serve_read(_TAKE_BACK, copy.read, regions)  # For a region of 0.6.0.
+        homes.serve_read(_TAKE_COPY, CopyAsLog(homes).read, regions)
         homes.serve_read(_SHARE, _share, regions)
 
 
@@ -146,8 +138,6 @@ class Search:
         self._region, self._adopts = lost or homes.topology.group(homes.group), lost is not None
         self._turns = asyncio.Semaphore(GROUPS_AT_ONCE)
         self._shares: dict[str, Share] = {}
-        # Once the new kinds are merged: how far the log is sure to have them.
-        self._whole_to: int | None = None
         # The groups that have nothing more to give.
         self._taken: set[str] = set()
 
@@ -155,24 +145,36 @@ class Search:
         homes, clock = self._homes, self._homes.runtime.clock
         patient_until = clock.monotonic() + SITE_PATIENCE_S
         patience_s: float | None = STRAGGLERS_S
+        has_deposit = has_enough = False
+        sites_turn_at = clock.monotonic() + FIRST_TRY_S
         while True:
-            search = search_of(homes.local)
-            others, sites = self._asked(search)
+            others, sites = self._asked(search_of(homes.local))
+            unheard = [] if has_enough else sites
             await asyncio.gather(
-                *map(self._take_from_region, others), self._locate_all(sites, patience_s)
+                *map(self._take_from_region, others), self._locate_all(unheard, patience_s)
             )
             patience_s = None
-            doubted = await self._take_from_sites(others, sites, search)
-            silent = {g.name for g in (*others, *sites)} - self._taken - {*doubted}
-            is_due = bool(others) or clock.monotonic() >= patient_until
-            stranded = self._stranded(search)
-            has_enough = not silent or (is_due and self._can_spare(silent, sites))
-            is_over = has_enough and not doubted and not stranded
             with suppress(SkerryError):
-                await homes.write_now(partial(_note, silent, doubted, stranded, is_over))
-                if is_over:
+                if not (has_deposit or DEPOSITS.is_pending(homes.local)):
+                    await marks.take_own(homes, self._copy)
+                    has_deposit = True
+            search = search_of(homes.local)
+            is_early = not has_deposit and clock.monotonic() < sites_turn_at
+            doubted = await self._take_from_sites(sites, search, is_early)
+            silent = {g.name for g in (*others, *sites)} - self._taken - {*doubted}
+            if has_deposit and search.has_log:
+                has_enough = silent <= {site.name for site in sites}
+            else:
+                is_due = bool(others) or clock.monotonic() >= patient_until
+                has_enough = not silent or (is_due and self._can_spare(silent, sites))
+                has_enough &= not (is_early and doubted)
+            # The trustees may yet prove those right, and their own search waits for this one.
+            doubted = doubted if has_deposit else []
+            with suppress(SkerryError):
+                await homes.write_now(partial(_note, silent, doubted, has_enough and not doubted))
+                if has_enough and has_deposit and not doubted:
                     return
-            await asyncio.sleep(RETRY_S)
+            await asyncio.sleep(RETRY_S if has_deposit else RETRY_S / 4)
 
     async def take_over(self, fenced: list[Group], word: Word) -> TakingBack:
         """One round among those groups. Gives only the sites that it cannot do without."""
@@ -181,38 +183,26 @@ class Search:
         others = [group for group in fenced if group.kind == "region"]
         asked = [group for group in fenced if group.kind == "site"]
         await asyncio.gather(*map(self._take_from_region, others), self._locate_all(asked, None))
-        doubted = await self._take_from_sites(others, sites, search)
+        doubted = await self._take_from_sites(sites, search)
         silent = {group.name for group in (*others, *sites)} - self._taken
-        # With enough keepers heard, whatever more a site has was never confirmed.
+        # With enough keepers heard, it takes no other site's word: the trustees have the rest.
         if self._can_spare(silent, sites) and not (doubted and self._could_hide_a_change()):
             return search
         if doubted and self._can_spare(silent - {*doubted}, sites):
             return replace(search, doubted=tuple(doubted))
         return replace(search, silent=tuple(sorted(silent)))
 
-    def _stranded(self, search: TakingBack) -> list[str]:
-        """Its backup may be older than 0.6.0's restore, so the sites' copies count too."""
-        local, origin = self._homes.local, self._region.number
-        if has_outlived_old_endpoints(local, self._topology, origin):
-            return []
-        copies = [local.get(Gaps, origin), *(share.gaps for share in self._shares.values())]
-        return [s for s in stranded_sites(self._topology, copies) if s not in search.given_up]
+    def _can_spare(self, silent: set[str], sites: list[Group]) -> bool:
+        """Before the first tick, a change counted once the site that took it had a copy."""
+        served = {site.name for site in sites if self._topology.may_have_served(site)}
+        needed = self._could_hide_a_change() if self._homes.local.last(Tick) else served
+        is_few = 2 * len(silent & served) <= len(served)
+        return is_few and silent <= {site.name for site in sites} - needed
 
-    def _can_spare(self, silent: set[str], sites: list[Group], due: Collection[str] = ()) -> bool:
-        topology, region = self._topology, self._topology.group(self._region.name)
-        served = {site.name for site in sites if topology.may_have_served(site)}
-        if not has_outlived_old_endpoints(self._homes.local, topology, region.number):
-            needed = served
-        else:
-            needed = self._could_hide_a_change(due)
-        return silent <= {site.name for site in sites} - needed and 2 * len(silent & served) <= len(
-            served
-        )
-
-    def _could_hide_a_change(self, due: Collection[str] = ()) -> set[str]:
+    def _could_hide_a_change(self) -> set[str]:
         topology, region = self._topology, self._topology.group(self._region.name)
         heard = [name for name, share in self._shares.items() if share.is_whole]
-        return could_hide_a_change(topology, region, {*self._taken, *due}.intersection(heard))
+        return could_hide_a_change(topology, region, self._taken.intersection(heard))
 
     def _asked(self, search: TakingBack) -> tuple[list[Group], list[Group]]:
         others, skipped = self._topology.regions(), {self._region.name, *search.given_up}
@@ -246,58 +236,20 @@ class Search:
                     self._shares[name] = await homes.read(name, _SHARE, origin, STEP_TIMEOUT_S)
 
     async def _take_from_sites(
-        self, others: list[Group], sites: list[Group], search: TakingBack
+        self, sites: list[Group], search: TakingBack, is_early: bool = False
     ) -> list[str]:
-        """Returns those that claim more, and are not believed."""
-        believed = believed_sites(self._topology, search.trusted)
+        """Returns those that claim more, and are not believed. The deposit is read first."""
+        believed = () if is_early else believed_sites(self._topology, search.trusted)
         heard = [site.name for site in sites if site.name in self._shares]
         # The furthest first, as a site keeps no deletion that would undo another's older record.
         heard.sort(key=lambda name: self._shares[name].position.sequence, reverse=True)
-
-        def due() -> list[str]:
-            return [name for name in heard if name in believed and name not in self._taken]
-
-        if self._whole_to is None:
-            await self._take_each([name for name in due() if self._shares[name].position.is_whole])
-        ahead = [name for name in due() if await self._has_more(name)]
-        silent = {group.name for group in (*others, *sites)} - self._taken - {*heard}
-        if ahead and self._can_spare(silent, sites, heard) and await self._merge_new_kinds(ahead):
-            await self._take_each(ahead)
-        rest = [name for name in heard if name in self._shares and name not in self._taken]
+        for name in heard:
+            if name in believed and name not in self._taken and await self._has_more(name):
+                await self._take(name, [self._region])
+        rest = [name for name in heard if name not in self._taken]
         has_more = await asyncio.gather(*map(self._has_more, rest))
         self._taken.update(name for name, more in zip(rest, has_more, strict=True) if not more)
         return [name for name in rest if name not in self._taken and name not in believed]
-
-    async def _take_each(self, sites: list[str]) -> None:
-        for name in sites:
-            if await self._has_more(name):
-                await self._take(name, [self._region])
-
-    async def _merge_new_kinds(self, sites: list[str]) -> bool:
-        """False if one of them has gone silent. It then counts as unheard."""
-        homes, whole_to = self._homes, self._whole_to
-        if whole_to is None:
-            whole_to = log.position(homes.local, self._region.number).settled
-        for site in sites:
-            try:
-                async for batch in self._new_kinds_at(site, whole_to):
-                    await homes.write_now(partial(new_kinds.merge, batch.entries))
-                    await self._copy.drop_casualties([batch] if batch.span else [])
-            except SkerryError:
-                del self._shares[site]
-                return False
-            whole_to = max(whole_to, self._shares[site].position.whole_to)
-        self._whole_to = whole_to
-        return True
-
-    async def _new_kinds_at(self, site: str, after: int) -> AsyncIterator[LogBatch]:
-        cursor = Cursor(self._region.number, after, 0, swept_to=b"")
-        while True:
-            (batch,) = await self._homes.read(site, _TAKE_COPY, [cursor], STEP_TIMEOUT_S)
-            yield new_kinds.only(batch, self._shares[site].position.whole_to)
-            if batch.settled is not None:
-                return
-            cursor = cursor.past(batch, 0)
 
     async def _has_more(self, site: str) -> bool:
         local, theirs = self._homes.local, self._shares[site].position
@@ -306,12 +258,6 @@ class Search:
             return True
         with suppress(SkerryError):
             async with self._turns:
-                if self._whole_to is not None and theirs.sequence > self._whole_to:
-                    async for batch in self._new_kinds_at(site, self._whole_to):
-                        if new_kinds.newer(local, batch.entries):
-                            return True
-                        if batch.span:
-                            break
                 if theirs.previewed > ours.sequence:
                     async for preview in self._previews(site):
                         if log.news(local, preview):
@@ -358,21 +304,14 @@ class Search:
     async def _take_some(self, group: str, cursors: list[Cursor]) -> list[LogBatch]:
         take = _TAKE_COPY if group in self._shares else _TAKE_BACK
         if batches := await self._homes.read(group, take, cursors, STEP_TIMEOUT_S):
-            is_merged = self._whole_to is not None and group in self._shares
-            await self._copy.store(
-                list(map(new_kinds.without, batches)) if is_merged else batches,
-                self._adopts and cursors[0].origin == self._region.number,
-            )
+            adopts = self._adopts and cursors[0].origin == self._region.number
+            await self._copy.store(batches, adopts)
         return batches
 
 
-def _note(
-    silent: set[str], doubted: list[str], stranded: list[str], is_over: bool, tx: Transaction
-) -> None:
-    DIRECTORY.note(tx, () if is_over else (*silent, *doubted, *stranded))
+def _note(silent: set[str], doubted: list[str], is_over: bool, tx: Transaction) -> None:
+    DIRECTORY.note(tx, () if is_over else (*silent, *doubted))
     search = search_of(tx)
-    now = replace(
-        search, silent=tuple(sorted(silent)), doubted=tuple(doubted), stranded=tuple(stranded)
-    )
+    now = replace(search, silent=tuple(sorted(silent)), doubted=tuple(doubted))
     if now != search:
         tx.put(now)

@@ -7,7 +7,7 @@ import asyncio
 from contextlib import suppress
 from functools import partial
 
-from skerry.directory import log
+from skerry.directory import log, marks
 from skerry.mapper import Homes, Transaction
 from skerry.mapper.large_tables import resumable
 from skerry.models.directory import LogEntry, LogPosition
@@ -28,7 +28,7 @@ class Trimmer:
             await asyncio.sleep(ROUND_S)
             for position in earlier:
                 with suppress(SkerryError):
-                    await self._trim(position.origin, min(position.settled, position.confirmed))
+                    await self._trim(position.origin, position.settled)
 
     async def _trim(self, origin: int, up_to: int) -> None:
         homes = self._homes
@@ -36,12 +36,15 @@ class Trimmer:
         steps = (e if e.body is None and e.kind in log.KINDS else None for e in resumable(old))
         deletions = await homes.runtime.long_work.collect("directory", steps)
         for start in range(0, len(deletions), log.MAX_BATCH_ENTRIES):
-            await homes.write_now(partial(_drop, deletions[start : start + log.MAX_BATCH_ENTRIES]))
+            await homes.write_now(
+                partial(_drop, homes, deletions[start : start + log.MAX_BATCH_ENTRIES])
+            )
 
 
-def _drop(deletions: list[LogEntry], tx: Transaction) -> None:
+def _drop(homes: Homes, deletions: list[LogEntry], tx: Transaction) -> None:
     for entry in deletions:
         if tx.get(LogEntry, entry.kind, entry.key) == entry:
             tx.delete(entry)
     last = deletions[-1]
     log.note_trim(tx, last.origin, floor=last.sequence, forgotten=last.sequence)
+    marks.forget(homes.rpc.network, tx, deletions)

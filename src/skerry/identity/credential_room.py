@@ -8,7 +8,6 @@ from contextlib import suppress
 from skerry.directory.caller import Caller
 from skerry.directory.copy import Copy
 from skerry.directory.editor import Editor
-from skerry.directory.unconfirmed import showing
 from skerry.mapper import Homes
 from skerry.models.directory import ApplicationCredential, User
 from skerry.runtime.errors import NotFound, OverQuota
@@ -42,7 +41,4 @@ async def _is_dead(copy: Copy, credential: ApplicationCredential, now_ms: float)
         return True
     if not credential.trustee_id:
         return False
-    # A restore may undo a deletion that is not confirmed. A witness would not tell those apart.
-    with showing():
-        await copy.standing.confirm()
-        return await copy.find(User, credential.trustee_id) is None
+    return await copy.find(User, credential.trustee_id) is None

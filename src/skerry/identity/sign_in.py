@@ -25,7 +25,6 @@ from skerry.directory.copy import POLL_S
 from skerry.directory.editor import Editor
 from skerry.directory.placement import home_of
 from skerry.directory.ticks import TOKEN_LIFE_S
-from skerry.directory.unconfirmed import confirmed_state
 from skerry.identity import image_passes, proofs
 from skerry.identity.hiding import Hiding
 from skerry.identity.passwords import Passwords, is_random
@@ -63,8 +62,6 @@ REGIONS_TIMEOUT_S = 5.0
 SIGNING_S = 0.5
 KEY_WITHIN_S = 3.0
 """An edit at the user's home, and the feed's two hops over the worst links."""
-PASSWORD_LOOKS = 2
-"""Before and after the wait for a change of the user to be confirmed."""
 HIDDEN_CHECKS_A_USER = 8
 """At once, from one node. Anybody can make a site send a guess to a region."""
 
@@ -263,17 +260,12 @@ class SignIn:
 
     async def _check_original(self, user_id: str, original: str, asker: str | None) -> None:
         """To a caller who repeats a change, 401 says that it has succeeded."""
-        homes = self._homes
-        for _ in range(PASSWORD_LOOKS):
-            with suppress(Unauthenticated):
-                stored = await self._checkable(await self._enabled_user(user_id))
-                if await self._passwords.matches(original, stored, urgent_for=asker):
-                    return
-            await self._copy.standing.confirm()
-            if confirmed_state(homes).row(User, user_id) == homes.local.row(User, user_id):
-                raise wrong_credentials()
-            await self._copy.await_confirmed(user_id)
-        raise Unavailable("The user's last change is not confirmed. Nothing was done. Try again.")
+        with suppress(Unauthenticated):
+            stored = await self._checkable(await self._enabled_user(user_id))
+            if await self._passwords.matches(original, stored, urgent_for=asker):
+                return
+        await self._copy.standing.confirm()
+        raise wrong_credentials()
 
     def _unproven(self, login: Login) -> Claims:
         now_s = int(self._homes.runtime.clock.wall())

@@ -31,7 +31,6 @@ from skerry.directory.copy import Copy
 from skerry.directory.nearby import first_region, other_regions
 from skerry.directory.placement import home_of, home_position
 from skerry.directory.standing import is_rolled_back
-from skerry.directory.unconfirmed import confirmed_state
 from skerry.identity import proofs, sealing
 from skerry.mapper import Homes, Lagging, Reader
 from skerry.models.directory import (
@@ -71,10 +70,6 @@ class NotYetCopied(InDoubt, Lagging):
 
 class UnknownSigner(NotYetCopied):
     """The signer may have joined the fleet, or been given its key, a moment ago."""
-
-
-class NotYetConfirmed(InDoubt, Lagging):
-    """A change has ended the token, but a restore of `homed_with`'s home could undo that."""
 
 
 @dataclass(slots=True)
@@ -145,17 +140,10 @@ class Tokens:
 
         A wait may return at once, so no doubt gets a second one.
         """
-        asked, awaited = set[tuple[bool, str]](), set[str]()
+        asked = set[tuple[bool, str]]()
         while True:
             try:
                 return self.check(token, shown_at)
-            except NotYetConfirmed as doubt:
-                if (homed_with := doubt.details["homed_with"]) not in awaited:
-                    awaited.add(homed_with)
-                    with suppress(Unavailable):
-                        await self.copy.await_confirmed(homed_with)
-                        continue
-                raise Unavailable(doubt.message) from None
             except NotYetCopied as doubt:
                 is_about_key = isinstance(doubt, UnknownSigner)
                 home = home_of(self._homes.topology, doubt.details["homed_with"])
@@ -264,8 +252,7 @@ class Tokens:
             await self.copy.prepare_to_witness(peer, *ids)
             self.check(token, group_of(peer.name))
         except Unauthenticated as refusal:
-            # A region keeps nothing of what a change has replaced.
-            if self._homes.rpc.identity.role == "region" and "homed_with" in refusal.details:
+            if "homed_with" in refusal.details:
                 await self.copy.await_confirmed(refusal.details["homed_with"])
             raise
 
@@ -407,33 +394,10 @@ class Tokens:
         return member.withdrawn_token_keys if member else ()
 
     def _require_not_ended(self, caller: Caller, shown_at: str) -> None:
-        homes, claims = self._homes, caller.claims
-        again = partial(self.authenticate, caller.token, shown_at)
-        try:
-            self._require_not_void(homes.local, claims, lambda held: held.settled, again)
-        except Unauthenticated as refusal:
-            if homes.rpc.identity.role == "region":
-                raise
-            shown = confirmed_state(homes)
-            # If a restore undid the record that a confirmed Ending names, the token would go too.
-            if shown.row(Ending, refusal.details["homed_with"]):
-                raise
-            with suppress(NotYetCopied):
-                self._require_not_void(shown, claims, _whole_and_confirmed, again)
-            raise NotYetConfirmed(
-                "The change that ended this token is not confirmed, so a restore could undo it. "
-                "Nothing was done. Try again, or log in again.",
-                again,
-                **refusal.details,
-            ) from None
+        self._require_not_void(caller.claims, partial(self.authenticate, caller.token, shown_at))
 
-    def _require_not_void(
-        self,
-        local: Reader,
-        claims: Claims,
-        whole_to: Callable[[LogPosition], int],
-        again: Callable[[], Awaitable[Caller]],
-    ) -> None:
+    def _require_not_void(self, claims: Claims, again: Callable[[], Awaitable[Caller]]) -> None:
+        local = self._homes.local
         user_id, project_id = claims.user_id, claims.project_id
 
         def is_void(kind: type[_Basis], key: log.Key, seen: int, version: int) -> bool:
@@ -442,7 +406,7 @@ class Tokens:
                 if _came_after(claims, endings.applied(local, record)):
                     break
                 held = home_position(self._homes.topology, local, key[0])
-                is_older = record and max(record.sequence, whole_to(held)) < version
+                is_older = record and max(record.sequence, held.settled) < version
                 if is_older and not _is_for_good(local, ending, claims):
                     raise NotYetCopied(
                         "This node does not know yet whether the token's access was given again. "
@@ -453,14 +417,14 @@ class Tokens:
                 raise _void("its access was ended", ending.id)
             if record is None or (isinstance(record, User | Project) and not record.enabled):
                 dated_by = user_id if kind is ApplicationCredential else key[0]
-                if whole_to(home_position(self._homes.topology, local, dated_by)) >= seen:
+                if home_position(self._homes.topology, local, dated_by).settled >= seen:
                     return True
             if record is None:
                 return log.was_deleted_early(local, kind, key, version)
             return not isinstance(record, ApplicationCredential) and record.tokens_from > version
 
         if claims.trustee:
-            self._require_not_void(local, claims.login, whole_to, again)
+            self._require_not_void(claims.login, again)
         seen = claims.user_sequence
         if is_void(User, (user_id,), seen, seen):
             raise _void("its user was deleted or disabled, or has a new password", user_id)
@@ -493,10 +457,6 @@ def _make_room(cache: dict[str, _Verified] | dict[str, _Doubted], limit: int) ->
 def _void(reason: str, homed_with: str) -> Unauthenticated:
     message = f"The token is no longer valid: {reason}. Log in again."
     return Unauthenticated(message, homed_with=homed_with)
-
-
-def _whole_and_confirmed(held: LogPosition) -> int:
-    return min(held.settled, held.confirmed)
 
 
 def _is_for_good(reader: Reader, ending: Ending, claims: Claims) -> bool:

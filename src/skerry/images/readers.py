@@ -14,6 +14,7 @@ import msgspec
 
 from skerry.directory import log
 from skerry.directory.catalog import is_shared
+from skerry.directory.gate import await_confirmation
 from skerry.directory.home import require_restored
 from skerry.directory.placement import home_of
 from skerry.identity import Tokens, image_passes
@@ -27,7 +28,13 @@ from skerry.models.server_sets import ServerSet
 from skerry.net.rpc import operators
 from skerry.net.topology import Identity
 from skerry.recovery import tenure
-from skerry.runtime.errors import Forbidden, SkerryError, Unauthenticated, Unavailable
+from skerry.runtime.errors import (
+    Forbidden,
+    OutcomeUnknown,
+    SkerryError,
+    Unauthenticated,
+    Unavailable,
+)
 
 # Both, and a search for a copy, fit in the time in which a download must begin.
 ADMIT_WITHIN_S, CATCH_UP_WITHIN_S = 2.0, 1.0
@@ -46,7 +53,13 @@ _ADMIT = Procedure[Admission, None]("images.admit", Admission, None)
 
 async def admit(homes: Homes, admission: Admission, timeout_s: float = ADMIT_WITHIN_S) -> None:
     home = home_of(homes.topology, admission.image_id).name
+    ends_at = asyncio.get_running_loop().time() + timeout_s
     await homes.write(home, _ADMIT, admission, timeout_s)
+    try:
+        async with asyncio.timeout_at(ends_at):
+            await await_confirmation(homes, home)  # No keeper can read of it sooner.
+    except TimeoutError:
+        raise OutcomeUnknown(f"The trustees of {home} have yet to store it.") from None
 
 
 def is_admitted(image: Image, site_number: int | None) -> bool:

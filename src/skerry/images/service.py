@@ -12,7 +12,6 @@ from skerry.directory import Caller, Directory, image_rules
 from skerry.directory.copy import Copy
 from skerry.directory.editor import Editor
 from skerry.directory.placement import home_of
-from skerry.directory.unconfirmed import showing
 from skerry.identity import Tokens
 from skerry.images import formats, transfer
 from skerry.images.intake import Intake
@@ -151,9 +150,7 @@ class ImageData:
             if latest.file or latest.upload:
                 raise Conflict("The image has its data, or is getting it. Nothing was stored.")
             return
-        with showing():  # An earlier try may have got 504, and a restore may yet undo it.
-            confirmed = await self._images.get(caller, image_id)
-        if latest.awaits_data or latest.file or confirmed.awaits_data:
+        if latest.awaits_data or latest.file:
             await self._images.update(caller, image_id, activate)
 
     async def download(self, caller: Caller, file: ImageFile) -> AsyncGenerator[bytes, None]:
@@ -231,8 +228,6 @@ async def current_image(
     image = await directory.images.get(caller, image_id)
     if image.awaits_data or image.upload:
         await copy.catch_up(home_of(homes.topology, image_id))
-        if copy.local.row(Image, image_id) != homes.local.row(Image, image_id):
-            await copy.await_confirmed(image_id)
         image = await directory.images.get(caller, image_id)
     return image
 

@@ -353,16 +353,38 @@ class LogEntry(Record, kw_only=True, frozen=True):
     """The encoded record, or None once it is deleted."""
 
 
-@model("directory_replaced", home="region", key=("origin", "sequence"), indexes=[("replaced_at",)])
-class ReplacedEntry(Record, kw_only=True, frozen=True):
-    """An entry of this region's own log, kept until the change that replaced it is confirmed."""
+@model("directory_own", home="region", key=("sequence",), indexes=[("kind", "key")])
+class OwnEntry(Record, kw_only=True, frozen=True):
+    """This region's own log, as its trustees store it. Those past its position wait for them."""
 
-    origin: int
     sequence: int
-    replaced_at: int
     kind: str
     key: bytes
     body: bytes | None
+
+
+class Tail(Struct, frozen=True, array_like=True):
+    """The digest of a log's entries after a sequence, as `recovery/deposits/seals.py` makes it."""
+
+    since: int
+    digest: tuple[bytes, bytes, int]
+
+
+@model("directory_mark", home="region", key=("origin",))
+class Mark(Record, kw_only=True, frozen=True):
+    """A home's signed word that its log is confirmed this far, and has exactly these entries."""
+
+    origin: int
+    through: int
+    floor: int
+    """A copy that is not settled this far may lack deletions that the log no longer has."""
+    forgotten: int
+    tails: tuple[Tail, ...]
+    """The longest first, which is the whole log."""
+    is_whole: bool
+    """The region's OwnEntry rows have every change that it has confirmed."""
+    credential: bytes = b""
+    proof: bytes = b""
 
 
 @model("directory_position", home="any", key=("origin",))
@@ -378,57 +400,13 @@ class LogPosition(Record, kw_only=True, frozen=True):
     horizon: int = 0
     """How far its sources had got. It may have skipped an entry that had moved as far as that."""
     unconfirmed_after: int | None = None
-    """A restore of the home might undo what is later. None if it could undo nothing here."""
+    """Only a leader of 0.8.0 sets this, and `upgrades/directory.py` clears it."""
     whole_at: tuple[int, int, int] = (0, 0, 0)
-    """`settled`, `sequence` and `previewed` when the copy last had every kind of record.
-
-    A leader of 0.6.0, which stores only the kinds that it knows, moves those and leaves this.
-    """
-
-    @property
-    def is_whole(self) -> bool:
-        return self.whole_at == (self.settled, self.sequence, self.previewed)
-
-    @property
-    def whole_to(self) -> int:
-        return self.whole_at[0]
+    """`settled`, `sequence` and `previewed` again. A leader of 0.6.0 moved only those."""
 
     @property
     def reach(self) -> int:
         return max(self.sequence, self.previewed)
-
-    @property
-    def confirmed(self) -> int:
-        return self.reach if self.unconfirmed_after is None else self.unconfirmed_after
-
-
-@model("directory_signed", home="site", key=("origin", "settled", "sequence"))
-class SignedBatch(Record, kw_only=True, frozen=True):
-    """One of a log's latest batches as a region signed it, under the position that it led to."""
-
-    origin: int
-    settled: int
-    sequence: int
-    since: int
-    """How far a copy must be settled to take it."""
-    horizon: int
-    statement: bytes
-    credential: bytes
-    proof: bytes
-    bytes_before: int
-    """The size of all earlier batches of this log, dropped ones included."""
-
-
-@model("directory_former", home="site", key=("key", "sequence"), indexes=[("origin", "sequence")])
-class Former(Record, kw_only=True, frozen=True):
-    """What a key of the store held before an unconfirmed change: a row, or an index's entry."""
-
-    key: bytes
-    sequence: int
-    origin: int
-    value: bytes | None
-    is_unknown: bool = False
-    """The site missed a change before that one, which the home could not keep."""
 
 
 @model("directory_early", home="any", key=("kind", "key"), indexes=[("origin", "sequence")])
@@ -454,15 +432,6 @@ class LogTrim(Record, kw_only=True, frozen=True):
     """The last deletion that was trimmed, if not `floor`, which a restore raises too."""
     missed: int = 0
     """The last one that was trimmed before this copy had heard of it, even in a preview."""
-
-
-@model("directory_purge", home="any", key=("origin",))
-class DuePurge(Record, kw_only=True, frozen=True):
-    """A restored region's order to drop its old records, which 0.6.0 had yet to carry out."""
-
-    origin: int
-    sequence: int
-    floor: int
 
 
 @model("directory_cascade", home="region", key=("user_id", "project_id"))

@@ -44,6 +44,8 @@ class Deposit(Record, kw_only=True, frozen=True):
     """The region's signature of `trustees`, `epoch`, `through` and the rows."""
     sealed_for: tuple[str, ...] = ()
     """The `trustees` in the seal, once this site may have gone back. It then counts for none."""
+    was_restored: bool = False
+    """Until its next seal: this site has gone back, and has not only lost its power."""
 
 
 @model("deposited_row", home="site", key=("region", "generation", "key"))

@@ -32,16 +32,12 @@ class TakingBack(Record, kw_only=True, frozen=True):
     has_every_name: bool = False
     """Whether it has since heard which names the records of given-up regions have."""
     stranded: tuple[str, ...] = ()
-    """Sites that a restore by 0.6.0 did without, and whose changes it had yet to take back."""
+    """Nothing reads this. It keeps its place, as 0.8.0 stored it."""
+    has_log: bool = False
+    """Its trustees have given back a copy that is sure to have every confirmed change."""
 
     @property
     def obstacle(self) -> str:
-        if self.stranded:
-            return (
-                f"0.6.0 restored it without {some_of(self.stranded)}, which may have held "
-                "confirmed changes that this release cannot take back. Give --give-up SITE to go "
-                "on without them, and then make them again from that site's audit trail."
-            )
         if self.doubted:
             return (
                 f"Only {some_of(self.doubted)} can show its latest changes, and no region's node "

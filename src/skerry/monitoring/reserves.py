@@ -13,7 +13,6 @@ from skerry.compute.launching.demands import promised
 from skerry.directory import project_region
 from skerry.directory.catalog import is_flavor_for
 from skerry.directory.editor import Editor
-from skerry.directory.unconfirmed import showing
 from skerry.mapper import Homes, replace
 from skerry.models.directory import Flavor
 from skerry.models.kept_room import MAX_FLAVORS, MAX_PLACES, KeptRoom, RoomWanted
@@ -87,7 +86,7 @@ class Reserves:
         """Return once the site holds that much, and keeps it, with room for those flavors."""
         check_reserve(size)
         self._require_site(site)
-        ledger = await self._inquirer.ledger()
+        ledger = await self._inquirer.ledger(is_shown=False)
         wanted = await self._checked_room(site, size, room) if room else ()
         if not ledger.reserves.get(site, NOTHING).covers(size):
             await self._check_quota(ledger, site, size)
@@ -189,9 +188,8 @@ class Reserves:
 
     async def _ledger_with(self, site: str) -> LedgerView:
         self._require_site(site)
-        with showing():  # To a caller who repeats a deletion, 404 says that it has succeeded.
-            if (ledger := await self._inquirer.ledger()).reserves.get(site):
-                return ledger
+        if (ledger := await self._inquirer.ledger()).reserves.get(site):
+            return ledger
         raise NotFound(f"Project {self._project_id} has no reserve at {site}.")
 
     async def _at(self, site: str, size: Size) -> Reserve:

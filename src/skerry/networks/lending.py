@@ -1,4 +1,4 @@
-"""While a project's region is silent, a site gets its latest plan from a site that has it.
+"""While a project's region is silent, a site gets its latest plan from a trustee or another site.
 
 No site takes another's word. The directory has the plan's digest, which comes from the region, and
 only a plan with that digest is taken.
@@ -9,17 +9,20 @@ from functools import partial
 import msgspec
 import zstandard
 
-from skerry.directory import project_region, unconfirmed
+from skerry.directory import project_region
 from skerry.directory.nearby import LOOK_TIMEOUT_S, first_answer
 from skerry.directory.procedures import POSITION
 from skerry.mapper import Homes, replace
 from skerry.models.plans import NetworkNames, Plan
 from skerry.net.channel import PATIENCE_S
 from skerry.net.topology import Identity
-from skerry.networks import protocol, shares
+from skerry.networks import protocol, shares, storage
 from skerry.networks.asking import STEP_S
 from skerry.networks.pieces import Parcel, Pieces, head_of
 from skerry.networks.recovery import digest_of
+from skerry.recovery.deposits.quorums import MOST_TRUSTEES
+from skerry.recovery.deposits.service import likely_trustees
+from skerry.recovery.deposits.trustee import deposited
 from skerry.runtime.errors import NotFound, SkerryError, Unavailable
 
 # Each try draws others, as only the region knows which sites have a copy.
@@ -38,13 +41,15 @@ class Lending:
     async def borrow(self, project_id: str) -> Plan | None:
         """A later plan than the site has, which no restore could undo. None if none is due."""
         homes = self._homes
-        names = unconfirmed.confirmed(homes.local, NetworkNames, project_id)
+        names = homes.local.get(NetworkNames, project_id)
         held = shares.stored_plan(homes.local, project_id) or Plan()
         if not names or names.edited_at <= held.version or await self._has_region(project_id):
             return None
         others = [site.name for site in homes.topology.served_sites() if site.name != homes.site]
         drawn = homes.runtime.random.sample(others, min(len(others), SITES_A_TRY))
-        asks = [partial(self._ask, site, names, held) for site in drawn]
+        trustees = likely_trustees(homes.topology, project_region(homes.topology, project_id))
+        sites = dict.fromkeys([*trustees[:MOST_TRUSTEES], *drawn, *trustees])
+        asks = [partial(self._ask, site, names, held) for site in sites]
         return await first_answer(asks, TRY_S, NEXT_AFTER_S)
 
     async def _has_region(self, project_id: str) -> bool:
@@ -76,7 +81,10 @@ class Lending:
 
     async def _lend(self, _: Identity, asked: tuple[str, int, bytes]) -> tuple[Plan, Parcel]:
         project_id, version, held = asked
-        plan = shares.stored_plan(self._homes.local, project_id)
+        local, region = self._homes.local, project_region(self._homes.topology, project_id)
+        plan = shares.stored_plan(local, project_id)
         if plan is None or plan.version != version:
+            plan = storage.load(deposited(local, region), project_id).plan
+        if plan.version != version:
             raise NotFound(f"{self._homes.site} lacks that version of the plan.")
         return head_of(plan), Pieces(plan).parcel_for(held)

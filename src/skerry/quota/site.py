@@ -187,7 +187,7 @@ class SiteQuota:
 
         async def read() -> Limits:
             nonlocal awaited_since, blamed
-            found, now = (await inquirer.ledger()).limits, clock.monotonic()
+            found, now = (await inquirer.ledger(is_shown=False)).limits, clock.monotonic()
             awaited_since = {site: awaited_since.get(site, now) for site in found.blocked_by}
             blamed = [s for s, at in awaited_since.items() if now - at >= SITE_TIMEOUT_S] or blamed
             return found

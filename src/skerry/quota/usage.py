@@ -8,9 +8,8 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import astuple
 
-from skerry.directory.copied import await_copy, tell_home, tell_keepers
+from skerry.directory.gate import await_confirmation
 from skerry.directory.nearby import abandon
-from skerry.directory.unconfirmed import is_showing
 from skerry.identity import Tokens
 from skerry.mapper import Homes, Procedure, Reader
 from skerry.models.directory import Role
@@ -170,32 +169,27 @@ class Inquirer:
         self._homes, self.atlas, self._inquiry = homes, atlas, Inquiry(token, project_id)
         self.project_id, self.region = project_id, atlas.ledger_of(project_id)
 
-    async def ledger(self, timeout_s: float = LEDGER_TIMEOUT_S) -> LedgerView:
-        inquiry = msgspec.structs.replace(self._inquiry, is_shown=is_showing())
+    async def ledger(
+        self, timeout_s: float = LEDGER_TIMEOUT_S, is_shown: bool = True
+    ) -> LedgerView:
+        inquiry = msgspec.structs.replace(self._inquiry, is_shown=is_shown)
         return await self._homes.read(self.region, READ_LEDGER, inquiry, timeout_s)
 
     async def site(self, name: str) -> SiteView:
         return await self._homes.read(name, READ_SITE, self._inquiry, SITE_TIMEOUT_S)
 
     async def await_copy(self, before: Limits) -> None:
-        """After a change of the ledger, which gave that answer, and before it is confirmed.
-
-        A restored region logs everything again, so a copy of that log proves nothing.
-        """
+        """After a change of the ledger, which gave that answer, and before it is confirmed."""
         self.region = before.home or self.region
         depositing = asyncio.ensure_future(self._await_deposit())
         try:
-            copied = await await_copy(self._homes, self.region)
+            await await_confirmation(self._homes, self.region)
             await depositing
         finally:
             abandon([depositing])
         cause = "has not answered since"
         with suppress(SkerryError):
-            telling = tell_home(self._homes, self.region, copied)
-            ledger, restored_past = await asyncio.gather(self.ledger(TIMEOUT_S), telling)
-            if ledger.limits.follows(before):
-                if copied > restored_past:
-                    tell_keepers(self._homes, self.region, copied)
+            if (await self.ledger(TIMEOUT_S, is_shown=False)).limits.follows(before):
                 return
             cause = "was restored or gave the project away meanwhile"
         raise OutcomeUnknown(

@@ -11,7 +11,7 @@ that beforehand (`deposits/`), and asks every site only if their copies are lost
 
 from skerry.recovery.asking import recover
 from skerry.recovery.deposits.service import Deposits
-from skerry.recovery.deposits.taking_back import DEPOSITS, Found, Taking, is_first_try
+from skerry.recovery.deposits.taking_back import DEPOSITS, Found, Taking
 from skerry.recovery.deposits.trustee import serve_as_trustee
 from skerry.recovery.resources import Resource, Wait, awaited
 
@@ -23,7 +23,6 @@ __all__ = [
     "Taking",
     "Wait",
     "awaited",
-    "is_first_try",
     "recover",
     "serve_as_trustee",
 ]

@@ -3,7 +3,7 @@
 from functools import partial
 
 from skerry.mapper import Homes, Record, Transaction, model
-from skerry.upgrades import keys, labels, moves, quota, recoveries, sets
+from skerry.upgrades import directory, keys, labels, moves, quota, recoveries, sets
 
 
 @model("stages_given", home="site", key=("number",))
@@ -18,6 +18,7 @@ def convert_stored_data(homes: Homes) -> None:
     is_region = homes.rpc.identity.role == "region"
     homes.before_leading(quota.convert_region if is_region else quota.convert_site)
     homes.before_leading(recoveries.convert)
+    directory.convert(homes)
     homes.before_leading(partial(keys.drop_unread, is_region=is_region))
     if is_region:
         sets.hide_user_data(homes)

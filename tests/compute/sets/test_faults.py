@@ -11,6 +11,7 @@ from tests.compute.sets.owner import FIRST, OwnedSet
 from tests.compute.sites import Site
 from tests.compute.test_adoption import go_back
 from tests.compute.test_restore import back_up, restore
+from tests.recovery.lost_deposits import lose_deposited_logs
 
 
 @pytest.mark.parametrize("after_ms", [0, 1, 2, 4, 8, 30])
@@ -75,6 +76,7 @@ def test_a_region_that_loses_changes_has_no_server_deleted(world):
         lost = OwnedSet(tenant, name="lost").whole()
         before = grown.whole().ids() | lost.ids()
         word = Word(given_up=tuple(fleet.sites))
+        lose_deposited_logs(fleet)
         fleet.operator.run(backups.restore(crew, region, backup, even_if_serving=True, word=word))
         world.run_for(60)
 

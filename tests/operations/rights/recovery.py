@@ -1,7 +1,6 @@
 from tests.operations.rights.callers import NODES, REGIONS
 
 RIGHTS = {
-    "deposits.can_deposit": REGIONS,
     "deposits.obstacle": NODES,
     # A region reaches only its own deposit.
     "deposits.open": REGIONS,

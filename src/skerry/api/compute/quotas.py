@@ -188,7 +188,7 @@ def _changes(sent: dict[str, Numeral | bool], fixed: dict[str, int]) -> dict[str
 async def _check_use_fits(call: Call, changes: dict[str, int]) -> None:
     """As in Nova, a launch may slip in between this check and the change."""
     inquirer = call.services.quota.inquirer(call.request.caller, call.request.params["project"])
-    usage = await survey(inquirer, await inquirer.ledger())
+    usage = await survey(inquirer, await inquirer.ledger(is_shown=False))
     for name, unit in _SETTABLE.items():
         limit = changes.get(unit, UNLIMITED)
         if limit == UNLIMITED:

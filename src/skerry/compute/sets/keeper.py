@@ -23,7 +23,6 @@ from skerry.runtime.errors import NoCapacity, OverQuota, SkerryError
 
 # A change to a set or a member wakes its task. This is for hosts, images and access.
 LOOK_EVERY_S = 10.0
-FIRST_CONFIRMATION_S = 0.05
 FIRST_PAUSE_S, LONGEST_REFUSAL_PAUSE_S, LONGEST_REPAIR_PAUSE_S = 1.0, 30.0, 300.0
 # A set that has been whole for this long has its next failure repaired at once.
 FORGIVEN_AFTER_S = 60.0
@@ -70,7 +69,6 @@ class _Memory:
     free_quota: Size | None = None
     changed: int = 0
     amiss_at: float = -math.inf
-    confirmation_s: float = FIRST_CONFIRMATION_S
     is_short: bool = False
 
     def timing(self, found: SetAtSite, now: float) -> Timing:
@@ -84,13 +82,9 @@ class _Memory:
             self.free_quota,
         )
 
-    def wait_s(self, found: SetAtSite, now: float) -> float:
-        """Nothing that it watches says when a change has been confirmed."""
+    def wait_s(self, now: float) -> float:
         ends = [self.active.next_at, self.silent.next_at, now + LOOK_EVERY_S]
         ends += [self.after_repair.until, self.after_refusal.until, self.after_fetch.until]
-        if not found.is_confirmed:
-            ends.append(now + self.confirmation_s)
-            self.confirmation_s = min(1.3 * self.confirmation_s, LOOK_EVERY_S)
         return max(0.001, min(end for end in ends if end > now) - now)
 
 
@@ -147,7 +141,6 @@ class SetKeeper:
     def _note_set(self, wish: ServerSet) -> None:
         if wish.id in self._memories or wish.wanted_at(self._homes.site):
             memory = self._wake(wish.id)
-            memory.confirmation_s = FIRST_CONFIRMATION_S
             memory.after_fetch.reset()
 
     def _note_members(self, changes: list[RecordChange[SetMember]] | None) -> None:
@@ -194,7 +187,7 @@ class SetKeeper:
                 await self._advance(Advance(set_id, timing), memory, plan.is_repair)
                 continue
             with suppress(TimeoutError):
-                async with asyncio.timeout(memory.wait_s(found, now)):
+                async with asyncio.timeout(memory.wait_s(now)):
                     await memory.has_news.wait()
         del self._memories[set_id], self._tasks[set_id]
 

@@ -26,7 +26,6 @@ from skerry.compute.servers.lifecycle import DELETING
 from skerry.compute.sets import members, stand_ins, templates, user_data
 from skerry.compute.site.settings import holder_of_later_record
 from skerry.compute.steps.stage import is_awaited
-from skerry.directory import unconfirmed
 from skerry.directory.standing import awaited_for
 from skerry.mapper import Homes, Reader
 from skerry.models.directory import Flavor
@@ -54,7 +53,6 @@ _FORMER_SIZE = (
 )
 _LACKS_USER_DATA = "The site has yet to get the set's user data from its region."
 _ROLLING = "It is replacing servers of an older template."
-_UNCONFIRMED = "The site waits for the set's region to confirm its latest change."
 
 
 class Timing(Struct, frozen=True, array_like=True):
@@ -108,12 +106,10 @@ class SetAtSite:
     def __init__(self, homes: Homes, reader: Reader, set_id: str) -> None:
         site, self._topology, self._id = homes.site, homes.topology, set_id
         self._reader, self.members = reader, members.of(reader, set_id)
-        confirmed = unconfirmed.confirmed(reader, ServerSet, set_id)
-        self.wish = wish = confirmed and user_data.as_held(reader, confirmed)
+        stored = reader.get(ServerSet, set_id)
+        self.wish = wish = stored and user_data.as_held(reader, stored)
         self.wanted = wish.wanted_at(site) if wish else 0
-        newest = reader.get(ServerSet, set_id)
-        self.is_confirmed = newest == confirmed
-        self.is_here = bool(self.members or self.wanted or (newest and newest.wanted_at(site)))
+        self.is_here = bool(self.members or self.wanted)
         self._is_current = members.made_from(wish.template if wish else Template())
         self._noted = members.filled(reader, set_id)
         noted = (self._noted[s.id] or self.wanted for s in self.members)
@@ -124,17 +120,17 @@ class SetAtSite:
         if any(awaited_for(self._reader, self._topology, each) for each in homed):
             return Plan(_RESTORED, is_trouble=True)
         if (wish := self.wish) is None:
-            return Plan(_UNKNOWN, is_trouble=True) if self.is_confirmed else Plan(_UNCONFIRMED)
+            return Plan(_UNKNOWN, is_trouble=True)
         if any(s.in_set and s.in_set.changed > wish.changed for s in self.members):
             return Plan(_WENT_BACK, is_trouble=True)
         staying = [s for s in self.members if s.task != DELETING]
         unnoted = {server_id for server_id, count in self._noted.items() if not count}
-        is_over = self.is_confirmed and 0 < self.wanted < len(staying)
+        is_over = 0 < self.wanted < len(staying)
         if is_over and (marks := stand_ins.newly_marked(staying, self.wanted, unnoted)):
             return Plan("It is noting which servers stand in for others.", marks=tuple(marks))
         heard = [s for s in staying if not (self.wanted and self.is_silent(s))]
         free = sorted(reversed([s for s in heard if self._is_unlocked(s)]), key=self._worth)
-        if self.is_confirmed and (surplus := self._surplus(wish, heard, free)):
+        if surplus := self._surplus(wish, heard, free):
             return Plan("It is deleting servers that it no longer needs.", deletes=surplus)
         if self.wanted and wish.template.hidden:
             return Plan(_LACKS_USER_DATA, is_trouble=True)
@@ -146,7 +142,7 @@ class SetAtSite:
             return Plan(self._why((*dead, *fallen)[0]), 0, dead, fallen, True, True)
         counted = [s for s in self.members if not (s.id in timing.lost and self._is_away(s))]
         missing = min(self.wanted - len(counted), 2 * self.wanted - len(self.members))
-        may_roll = self.is_confirmed and (missing <= 0 or timing.lacks_room)
+        may_roll = missing <= 0 or timing.lacks_room
         if may_roll and (roll := self._roll(wish, timing, counted, free)).deletes:
             return roll
         if missing > 0:
@@ -237,8 +233,6 @@ class SetAtSite:
             return Plan(self._why((*silent, *odd)[0]), is_trouble=is_short)
         is_surplus = len(counted) > self.wanted
         unwanted = [s for s in counted if is_surplus or not self._is_current(s)]
-        if not self.is_confirmed:
-            return Plan(_UNCONFIRMED)
         if is_surplus and (spare := self._spare(counted)):
             unwanted = [s for s in counted if s.id in spare]
         if unwanted and all(s.locked for s in unwanted):

@@ -11,7 +11,7 @@ from contextlib import suppress
 from functools import partial
 
 from skerry.compute.site.settings import require_all_known
-from skerry.directory import log, set_rules, unconfirmed
+from skerry.directory import log, set_rules
 from skerry.mapper import Homes, Procedure, Reader, Transaction
 from skerry.mapper.large_tables import resumable
 from skerry.models.server_sets import ServerSet, SetMember, SetUserData
@@ -31,7 +31,7 @@ _DONE_WITH = Procedure[list[str], list[str]]("sets.done_with", list[str], list[s
 def serve_done_with(homes: Homes) -> None:
     def done_with(reader: Reader, ids: list[str]) -> list[str]:
         require_all_known(reader, homes.site)  # A host may yet bring back a forgotten member.
-        known = (unconfirmed.confirmed(reader, ServerSet, each) for each in ids[:SETS_A_CALL])
+        known = (reader.get(ServerSet, each) for each in ids[:SETS_A_CALL])
         deleted = (wish.id for wish in known if wish and wish.deleted)
         return [each for each in deleted if not reader.query(SetMember).where(set_id=each).first()]
 

@@ -8,7 +8,6 @@ from functools import partial
 
 from msgspec import Struct
 
-from skerry.directory import unconfirmed
 from skerry.directory.placement import project_region
 from skerry.identity import Tokens
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
@@ -84,18 +83,13 @@ async def deposited(homes: Homes, token: str, wish: ServerSet) -> ServerSet:
 
 
 async def keep_at_site(homes: Homes, set_id: str) -> None:
-    """Store the data of its confirmed and its newest version, if they launch here,
-     and erase any other of the set.
+    """Store its data, if it launches here, and erase any other of the set.
 
     Data that is still in the directory is stored too, in case of a cut just as it leaves.
     """
-    versions = (
-        unconfirmed.confirmed(homes.local, ServerSet, set_id),
-        homes.local.get(ServerSet, set_id),
-    )
-    wanted = {
-        w.template.user_data_name(set_id): w for w in versions if w and w.wanted_at(homes.site)
-    }
+    newest = homes.local.get(ServerSet, set_id)
+    is_here = newest and newest.wanted_at(homes.site)
+    wanted = {newest.template.user_data_name(set_id): newest} if newest and is_here else {}
     held = homes.local.query(SetUserData).where(set_id=set_id).all()
     if surplus := [row for row in held if row.name not in wanted]:
         await homes.write_now(partial(_erase, surplus))

@@ -5,14 +5,14 @@ from collections.abc import Iterator
 from contextlib import suppress
 from functools import partial
 
-from skerry.directory import log, unconfirmed
+from skerry.directory import log
 from skerry.directory.copy import STEP_TIMEOUT_S, Copy
 from skerry.directory.nearby import unfenced
 from skerry.directory.procedures import COPY_NOW
 from skerry.directory.taking_back import GROUPS_AT_ONCE, RETRY_S
 from skerry.mapper import Homes, Reader, Transaction, replace
 from skerry.mapper.large_tables import resumable
-from skerry.models.directory import ApplicationCredential, Former, Grant, LogPosition
+from skerry.models.directory import ApplicationCredential, Grant
 from skerry.models.moves import Handover, Uncounted
 from skerry.recovery import Resource, Taking, tenure
 from skerry.recovery.deposits.estate import Estate
@@ -93,27 +93,17 @@ async def _count(homes: Homes) -> None:
 
 
 def tidy_copy(homes: Homes) -> None:
-    """A former home confirms and sweeps nothing more. Its heirs' logs have settled all of that."""
-    local, is_site = homes.local, homes.rpc.identity.role == "site"
-
-    def is_unfinished(held: LogPosition) -> bool:
-        is_in_doubt = held.unconfirmed_after is not None or (
-            is_site and local.query(Former).where(origin=held.origin).first() is not None
-        )
-        return is_in_doubt or held.origin in log.unswept(local)
+    """A former home sweeps nothing more. Its heirs' logs have settled all of that."""
+    local = homes.local
 
     def finish(origin: int, tx: Transaction) -> None:
-        confirmed = unconfirmed.release(tx, origin, log.END) if is_site else log.END
-        tx.put(log.confirmed_to(log.position(tx, origin), confirmed))
         tx.put(replace(log.trim_of(tx, origin), missed=0))
 
     async def tidy() -> None:
         topology = homes.topology
         while topology.slots.moves:
             origins = {region.number for region in topology.homes()}
-            positions = local.query(LogPosition).all()
-            ended = [p.origin for p in positions if p.origin not in origins and is_unfinished(p)]
-            if not ended:
+            if not (ended := sorted(log.unswept(local).keys() - origins)):
                 return
             if all(
                 _is_swept(local, each) for each in local.query(Handover) if each.origin in origins
@@ -128,5 +118,4 @@ def tidy_copy(homes: Homes) -> None:
 
 def _is_swept(reader: Reader, handover: Handover) -> bool:
     held = log.position(reader, handover.origin)
-    is_whole = held.settled >= log.trimmed_to(reader, handover.origin)
-    return is_whole and min(held.settled, held.confirmed) >= handover.sequence
+    return held.settled >= max(log.trimmed_to(reader, handover.origin), handover.sequence)

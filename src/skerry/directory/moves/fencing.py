@@ -1,7 +1,7 @@
 """A region that is declared lost may still run, so its heir first has the others shut it out.
 
-What a region decides counts only once other groups have stored it: a change of the directory as
-`copied.py` says, and the rest at its trustees. A fenced group stores nothing more for it. The heir
+What a region decides counts only once its trustees have stored it. A fenced site stores nothing
+more for it. The heir
 fences as many groups as a restore must hear from, and reads each one's copy only afterwards. So it
 finds all that has ever counted, and nothing else ever will. It then waits until that region can
 answer no read either (`lease.py`).
@@ -12,6 +12,7 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
 
+from skerry.directory import marks
 from skerry.directory.copy import STEP_TIMEOUT_S, Copy
 from skerry.directory.home import require_restored
 from skerry.directory.lease import OUTLASTED_S
@@ -19,13 +20,14 @@ from skerry.directory.nearby import unfenced
 from skerry.directory.taking_back import GROUPS_AT_ONCE, Search, Word
 from skerry.mapper import Homes, Procedure, Transaction
 from skerry.mapper.ages import some_of
+from skerry.models.directory import Mark, OwnEntry
 from skerry.models.moves import Fence, Inheritance
 from skerry.models.recovery import Deposit
 from skerry.net.rpc import regions
 from skerry.net.topology import group_of
 from skerry.recovery import Found, tenure
 from skerry.recovery.deposits.seals import if_sealed
-from skerry.recovery.deposits.taking_back import Source, best_source, read_copy
+from skerry.recovery.deposits.taking_back import NO_COPY, Source, best_source, read_copy
 from skerry.recovery.deposits.trustee import held_for
 from skerry.runtime.errors import Conflict, SkerryError, Unavailable
 
@@ -103,6 +105,10 @@ async def seize(
         if not awaited:
             copies = {name: await read(at) if at else None for name, at in sources.items()}
             if all(copies[name] or not at for name, at in sources.items()):
+                for region in lost:
+                    held = copies[region.name] or NO_COPY
+                    for mark in held.records(Mark):
+                        await marks.take(homes, copy, mark, held.records(OwnEntry), adopts=True)
                 await asyncio.sleep(OUTLASTED_S)
                 return copies
             awaited = {at.site for at in sources.values() if at}

@@ -8,6 +8,7 @@ import msgspec
 
 from skerry.directory import log
 from skerry.directory.copy import Copy
+from skerry.directory.gate import await_confirmation
 from skerry.directory.home import require_restored
 from skerry.directory.procedures import READ_LOG
 from skerry.directory.taking_back import unheard_name_holders
@@ -53,6 +54,7 @@ def serve_giving(homes: Homes, deposits: Deposits) -> None:
 async def ask_for(homes: Homes, copy: Copy, giver: str, move: Move, ordered_at: int) -> Found:
     """At the heir. Its copy of the directory then has all that the giver's had."""
     await homes.write(giver, _CLOSE, (move, ordered_at))
+    await await_confirmation(homes, giver)
     others = [region for region in homes.topology.regions() if region.name != homes.group]
     while batches := await homes.read(giver, READ_LOG, copy.cursors(others)):
         await copy.store(batches)

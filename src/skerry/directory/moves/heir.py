@@ -13,11 +13,11 @@ from typing import TypeVar
 import msgspec
 
 from skerry.directory import log, sweeping
-from skerry.directory.copied import await_copy
 from skerry.directory.copy import Copy
+from skerry.directory.gate import Gate, await_confirmation
 from skerry.directory.home import require_restored
 from skerry.directory.moves import aftermath, fencing, giving
-from skerry.directory.restore import RECORDS_A_STEP
+from skerry.directory.restore import RECORDS_A_STEP, Restorer
 from skerry.directory.taking_back import RETRY_S
 from skerry.mapper import Homes, Procedure, Reader, Transaction, leap, replace
 from skerry.models.directory import (
@@ -83,6 +83,7 @@ def _count_projects(reader: Reader) -> int:
 
 def serve_moves(homes: Homes, copy: Copy, deposits: Deposits) -> None:
     """For region nodes."""
+    Restorer(homes, copy, Gate(homes, copy, deposits))
     Heir(homes, copy, deposits)
     giving.serve_giving(homes, deposits)
     aftermath.tidy_region(homes, copy, deposits.estate)
@@ -131,7 +132,7 @@ class Heir:
             try:
                 if not (is_refused or order.is_logged):
                     await self._take(order)
-                await await_copy(homes, homes.group)
+                await await_confirmation(homes, homes.group)
                 await self._write(order, partial(_end, order))
             except SkerryError as error:
                 is_refused = isinstance(error, Conflict)
@@ -181,12 +182,14 @@ class Heir:
         await self._run(order, partial(_claims_of_records, is_taken))
         for each in copies:
             await self._run(order, partial(_claims_in, each))
-        await self._await_deposit()
+        await self._deposits.until_stored(homes.local.revision)
 
         begun = (move.term for move in homes.topology.slots.moves if not move.is_done)
         term = max(order.term, *begun, _next_term(homes.local, self._origin, only_logs=True))
         seen = max([homes.local.revision, *(each.head.through for each in copies)])
         await self._write(order, lambda tx: log.enter_term(tx, self._origin, term))
+        # Or a record of the fleet map would overtake that, and count as an earlier term's.
+        await await_confirmation(homes, homes.group)
         era = leap(homes.runtime.clock.wall(), seen)
         await self._log_again(order, is_taken, era, lacks_ledgers=bool(order.lost or uncounted))
 
@@ -197,16 +200,6 @@ class Heir:
             tx.put(replace(order, slots=move.slots, is_logged=True, obstacle=""))
 
         await self._write(order, hand_over)
-
-    async def _await_deposit(self) -> None:
-        """However long it takes, as beginning again would give the trustees every row again."""
-        revision = self._homes.local.revision
-        while True:
-            stored = asyncio.Future[SkerryError | None]()
-            self._deposits.when_stored(stored.set_result, revision)
-            if not await asyncio.shield(stored):
-                return
-            await asyncio.sleep(RETRY_S)
 
     async def _gather(self, order: Inheritance) -> dict[str, Found | None]:
         homes, table = self._homes, self._homes.topology.slots

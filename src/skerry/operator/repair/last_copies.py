@@ -10,7 +10,7 @@ from itertools import islice
 
 from msgspec.structs import replace
 
-from skerry.directory.copied import could_hide_a_change
+from skerry.directory.keepers import could_hide_a_change
 from skerry.directory.placement import home_of
 from skerry.images.protocol import LEAST_COPIES
 from skerry.images.settling import ADD_KEEPERS, KEEPING_SITES
@@ -124,7 +124,7 @@ class _Survey:
         await asyncio.gather(*map(self._check_copies, (i for i in short if i.staged_at)))
 
     def unseen_regions(self) -> set[str]:
-        """Those whose confirmed changes need not be at any group that answered (`copied.py`)."""
+        """Those whose confirmed changes need not be at any group that answered (`keepers.py`)."""
         topology, unread = self._topology, self._unread_regions()
         return {
             name

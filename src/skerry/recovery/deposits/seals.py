@@ -33,6 +33,11 @@ class Digest(msgspec.Struct, frozen=True, array_like=True):
         (above, more), (below, less) = _times(self.added, added), _times(self.removed, removed)
         return Digest(above, below, self.size + more - less)
 
+    def joined(self, other: "Digest") -> "Digest":
+        """With the rows of one that has had none removed."""
+        product = _folded(int.from_bytes(self.added) * int.from_bytes(other.added))
+        return Digest(product.to_bytes(_BYTES), self.removed, self.size + other.size)
+
     def has_same_rows(self, other: "Digest") -> bool:
         a, b, c, d = map(int.from_bytes, (self.added, self.removed, other.added, other.removed))
         return (a * d - c * b) % _PRIME == 0
@@ -76,7 +81,10 @@ def _times(factor: bytes, rows: Rows) -> tuple[bytes, int]:
     for row in rows:
         if row[1] is not None:
             size += len(encoded := msgspec.msgpack.encode(row))
-            product *= int.from_bytes(shake_256(encoded).digest(_BYTES))
-            # Folding the upper half down first leaves the division almost nothing to do.
-            product = ((product >> _BITS) * _SHORTFALL + (product & _MASK)) % _PRIME
+            product = _folded(product * int.from_bytes(shake_256(encoded).digest(_BYTES)))
     return product.to_bytes(_BYTES), size
+
+
+def _folded(product: int) -> int:
+    """Folding the upper half down first leaves the division almost nothing to do."""
+    return ((product >> _BITS) * _SHORTFALL + (product & _MASK)) % _PRIME

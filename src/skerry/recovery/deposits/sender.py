@@ -52,11 +52,16 @@ class Sender:
         # It has heard that the set has ended.
         self.has_left = False
         self.failures = 0
+        # Somebody has waited in vain for it, and it has not answered since.
+        self.is_late = False
         # A revision of this region that the trustee has seen, and that this history never had.
         self.lost_revision = 0
 
     def wake(self) -> None:
         self._woken.set()
+
+    def may_yet_store(self, revision: int) -> bool:
+        return self.stored < revision and not (self.failures or self.is_late)
 
     def end(self) -> None:
         self._has_ended = True
@@ -155,7 +160,7 @@ class Sender:
     def _note(self, level_at: int = 0) -> None:
         self.stored = max(self.stored, self._held.through, level_at)
         self.has_left = self._has_ended and self._held.trustees != self._trustees
-        self.failures = 0
+        self.failures, self.is_late = 0, False
         self._backoff.reset()
         self._on_news()
 
@@ -163,7 +168,15 @@ class Sender:
 def _first_transactions(changes: list[StoredChange]) -> list[StoredChange]:
     """Whole ones, so that a copy is always a state that the region was in."""
     transactions = (list(group) for _, group in groupby(changes, _REVISION))
-    some = first_page(transactions, lambda each: sum(size_of((c.key, c.after)) for c in each))
+    seen = set[bytes]()
+
+    def new_bytes(transaction: list[StoredChange]) -> int:
+        """Only a row's last version is sent."""
+        size = sum(size_of((c.key, c.after)) for c in transaction if c.key not in seen)
+        seen.update(change.key for change in transaction)
+        return size
+
+    some = first_page(transactions, new_bytes)
     return [change for transaction in some for change in transaction]
 
 

@@ -10,10 +10,10 @@ from typing import TypeVar
 
 from skerry.mapper import Homes, Procedure, Reader, Record, RecordChange, Transaction
 from skerry.mapper.ages import some_of
-from skerry.models.formats import V0_8, group_uses
 from skerry.models.moves import Closure, Uncounted
 from skerry.models.recovery import Recovery, Trustees
-from skerry.net.rpc import Allow, Method, any_node, regions
+from skerry.net.rpc import Allow, any_node
+from skerry.net.topology import Topology
 from skerry.recovery.deposits.estate import Estate, as_they_are
 from skerry.recovery.deposits.quorums import (
     MOST_TO_STORE,
@@ -29,6 +29,7 @@ from skerry.recovery.deposits.sender import Sender, clear_copy
 from skerry.recovery.deposits.taking_back import (
     DEPOSITS,
     Merge,
+    Salvage,
     Taking,
     TakingBack,
     must_count,
@@ -52,7 +53,6 @@ MOST_CANDIDATES = 3 * MOST_TRUSTEES
 FAILURES_OF_THE_SILENT = 3
 EXPLAIN_TIMEOUT_S = 1.0
 
-_CAN_DEPOSIT = Method[None, None]("deposits.can_deposit", None, None)
 # It writes nothing, but only the leader knows the answer.
 _OBSTACLE = Procedure[None, str]("deposits.obstacle", None, str)
 
@@ -65,14 +65,20 @@ async def explain(homes: Homes, home: str, failure: SkerryError) -> str:
     return str(failure)
 
 
+def likely_trustees(topology: Topology, region: str) -> list[str]:
+    """Its trustees are the first of these that answered when it last chose."""
+    return candidates(topology, region)[:MOST_CANDIDATES]
+
+
 class Deposits:
     def __init__(self, homes: Homes, is_fleet_upgraded: Callable[[Reader], bool]) -> None:
-        self._homes, self._is_fleet_upgraded = homes, is_fleet_upgraded
+        self._homes = homes
         self._now = homes.runtime.clock.monotonic
         self._kinds: list[type[Record]] = []
         self._merges: list[Merge] = []
         self._doubts: list[Merge] = []
         self._settled: list[Resource] = []
+        self._salvage_directory: Salvage
         self._senders: dict[str, Sender] = {}
         self._sites: Sites = ()
         self._needs_all_that_answer = False
@@ -80,7 +86,6 @@ class Deposits:
         self._waiting: list[tuple[int, int, float, Then]] = []
         self._tickets = count()
         self._news = asyncio.Event()
-        homes.rpc.serve(_CAN_DEPOSIT, _know_the_question, regions)
         homes.serve_write(_OBSTACLE, lambda *_: self._obstacle(failures=1), any_node)
         homes.topology.watch(lambda _: self._news.set())
         homes.watch(Recovery, lambda _: self._wake_senders())
@@ -115,6 +120,11 @@ class Deposits:
         self._doubts += [partial(_doubt, kind, self._homes.group) for kind in staying]
         self._deposit(kinds, merge)
 
+    def add_directory(self, *kinds: type[Record], merge: Merge, salvage: Salvage) -> None:
+        """Its rows never move. They are salvaged first, as the directory judges the others."""
+        self._salvage_directory = salvage
+        self._deposit(kinds, merge)
+
     def _deposit(self, kinds: tuple[type[Record], ...], merge: Merge | None = None) -> None:
         self._kinds += kinds
         self._merges += [merge] if merge else [partial(newer_wins, kind) for kind in kinds]
@@ -142,6 +152,22 @@ class Deposits:
         revision = self._changed_at if revision is None else min(revision, self._changed_at)
         heapq.heappush(self._waiting, (revision, next(self._tickets), self._now(), then))
         self._release()
+
+    async def until_stored(self, revision: int, by_all_within_s: float = 0.0) -> None:
+        """However long that takes. For that much longer, it awaits every trustee that answers."""
+        while True:
+            stored = asyncio.Future[SkerryError | None]()
+            self.when_stored(stored.set_result, revision)
+            if not await asyncio.shield(stored):
+                break
+            await asyncio.sleep(RETRY_S)
+        revision, ends_at = min(revision, self._changed_at), self._now() + by_all_within_s
+        while by_all_within_s and (
+            late := [s for s in self._live_senders().values() if s.may_yet_store(revision)]
+        ):
+            for sender in late:
+                sender.is_late |= self._now() >= ends_at
+            await asyncio.sleep(LOOK_EVERY_S / 10)
 
     def _obstacle(self, failures: int) -> str:
         """Names the trustees that have failed so often in a row, if the others are too few."""
@@ -194,12 +220,10 @@ class Deposits:
             then(None if is_stored else OutcomeUnknown("Its trustees have yet to store it."))
 
     def _must_deposit(self) -> bool:
-        """A region with no trustees waits for them, unless it is still being upgraded."""
+        """A region with no trustees waits for them, unless the fleet has no site yet."""
         homes, local = self._homes, self._homes.local
-        if local.row(Trustees, homes.group) or DEPOSITS.is_pending(local):
-            return True
-        is_upgraded = self._is_fleet_upgraded(local) and group_uses(local, V0_8)
-        return is_upgraded and bool(homes.topology.large_sites())
+        has_had_any = local.row(Trustees, homes.group) or DEPOSITS.is_pending(local)
+        return bool(has_had_any or homes.topology.large_sites())
 
     def _may_count(self) -> bool:
         """Not while a copy would lack what the sites have yet to tell, unless it says so itself."""
@@ -210,29 +234,21 @@ class Deposits:
         homes = self._homes
         try:
             salvages = self._doubts + self.estate.salvages
-            await TakingBack(homes, self._merges, salvages, self._settled).run()
+            await TakingBack(
+                homes, self._merges, salvages, self._settled, self._salvage_directory
+            ).run()
             while True:
                 with suppress(SkerryError):
                     if (trustees := homes.local.get(Trustees, homes.group)) and trustees.sites:
                         await self._keep(trustees.sites)
                         continue
-                    if (trustees or await self._may_begin()) and (sites := await self._choose(())):
+                    if sites := await self._choose(()):
                         await self._record(Trustees(region=homes.group, sites=sites))
                         continue
                 await asyncio.sleep(RETRY_S)
         finally:
             self._release()
             self._stored = 0
-
-    async def _may_begin(self) -> bool:
-        """A leader of 0.6.0 would give out what no copy shows."""
-        homes, local = self._homes, self._homes.local
-        if not self._is_fleet_upgraded(local):
-            return False
-        for name in () if group_uses(local, V0_8) else homes.topology.names_in(homes.group):
-            if name != homes.rpc.name:
-                await homes.rpc.call(name, _CAN_DEPOSIT, None, TIMEOUT_S)
-        return True
 
     async def _keep(self, sites: Sites) -> None:
         """Until others have taken their place."""
@@ -309,7 +325,7 @@ class Deposits:
         """The best sites that answer, and silent ones only to make up the number."""
         topology = self._homes.topology
         staying = [site for site in seated(present) if not is_retired(topology, site)]
-        best = candidates(topology, self._homes.group)[:MOST_CANDIDATES]
+        best = likely_trustees(topology, self._homes.group)
         heard = await self._answering({*best[:MOST_TRUSTEES], *staying})
         if not heard.issuperset(best[:MOST_TRUSTEES]):
             heard |= await self._answering({*best[MOST_TRUSTEES:]} - {*staying})
@@ -351,7 +367,3 @@ def _doubt(kind: Callable[..., Record], region: str, *_: object) -> Iterator[Tak
         tx.put(kind(region=region))
 
     yield put
-
-
-async def _know_the_question(*_: object) -> None:
-    """Which is the answer."""

@@ -1,13 +1,13 @@
 """A region that has gone back finds the fullest copy of its deposits, and takes its rows.
 
 It may have forgotten who its trustees were. But each copy names them, so any answers that include
-enough of one set will do. If every site has answered without that, it salvages what it
+enough of one set will do. If no further answer could help, it salvages what it
 can from the fullest copy that is left, and learns the rest from the sites.
 """
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
@@ -18,12 +18,13 @@ from skerry.mapper import Homes, Reader, Record, Transaction, decode_record, rep
 from skerry.models.directory import Republication
 from skerry.models.moves import Uncounted
 from skerry.models.recovery import Deposit, Trustees
+from skerry.models.restores import TakingBack as Search
 from skerry.recovery.asking import HOLDERS_AT_ONCE, ITEMS_AT_ONCE
 from skerry.recovery.deposits.quorums import Sites, fullest_copy, is_retired, seated, to_show
 from skerry.recovery.deposits.seals import Digest, if_sealed, sealed_digest
 from skerry.recovery.deposits.trustee import OPEN, READ, TIMEOUT_S, Place, Row
 from skerry.recovery.resources import Resource
-from skerry.runtime.errors import OTHER_VERSION, SkerryError, Unavailable
+from skerry.runtime.errors import SkerryError, Unavailable
 
 R = TypeVar("R", bound=Record)
 
@@ -32,7 +33,7 @@ DEPOSITS = Resource(
 )
 RETRY_S = 0.25
 OTHERS_AFTER_S = 1.0
-# The directory waits this long. Ledgers that are found later each begin a new era.
+# After this, it names the silent sites, and does without those that the operator has given up.
 FIRST_TRY_S = 2.0
 
 
@@ -63,11 +64,7 @@ class Source(NamedTuple):
 Taking = Callable[[Transaction], None] | None
 # Gives the transactions that take a copy's rows. A later leader may do so again, from another copy.
 Merge = Callable[[Reader, Found], Iterable[Taking]]
-
-
-def is_first_try(reader: Reader) -> bool:
-    """It has yet to either take its deposits back, or find that it must wait for a site."""
-    return DEPOSITS.is_pending(reader) and DEPOSITS.state(reader) is None
+Salvage = Callable[[Found], Awaitable[None]]
 
 
 def must_count(reader: Reader) -> bool:
@@ -126,6 +123,22 @@ def best_source(
     return None
 
 
+def _is_enough_to_salvage(shown: Mapping[str, Deposit]) -> bool:
+    """The latest set has answered, so no silent site has more. Rights are still counted everywhere.
+
+    After a power cut of all that answer, one may be missing, or a dead site would freeze the
+    directory. A change is then lost only if the region's disks and two trustees' went back.
+    """
+    fullest = max(shown.values(), key=lambda held: held.through, default=Deposit(region=""))
+    trustees = fullest.trustees or fullest.sealed_for
+    heard = [shown[site] for site in trustees if site in shown]
+    # One stolen site could show a copy from when it was the only trustee.
+    if to_show(trustees) < 2 or any((h.trustees or h.sealed_for) != trustees for h in heard):
+        return False
+    have_lost_power = all(held.sealed_for and not held.was_restored for held in heard)
+    return len(heard) >= (to_show(trustees) if have_lost_power else len(seated(trustees)))
+
+
 async def read_copy(homes: Homes, source: Source) -> Found | None:
     """None unless its rows are exactly those that its region sealed."""
     site, head, is_latest = source
@@ -158,13 +171,18 @@ async def run_steps(homes: Homes, takings: Callable[[Reader], Iterable[Taking]])
 
 class TakingBack:
     def __init__(
-        self, homes: Homes, merges: list[Merge], salvages: list[Merge], settled: list[Resource]
+        self,
+        homes: Homes,
+        merges: list[Merge],
+        salvages: list[Merge],
+        settled: list[Resource],
+        before_salvage: Salvage,
     ) -> None:
+        self._before_salvage = before_salvage
         self._homes, self._merges, self._salvages, self._settled = homes, merges, salvages, settled
         known = homes.local.get(Trustees, homes.group)
         self._known = known.sites if known else ()
         self._shown: dict[str, Deposit] = {}
-        self._outdated: set[str] = set()
         self._asked: dict[str, asyncio.Task[None]] = {}
         self._turns = asyncio.Semaphore(HOLDERS_AT_ONCE)
         self._news = asyncio.Event()
@@ -198,9 +216,11 @@ class TakingBack:
             if site not in self._asked:
                 self._asked[site] = homes.runtime.keep("ask for a deposit", self._ask, site)
         silent = everybody.keys() - self._shown.keys()
-        if not any(held.trustees for held in self._shown.values()):
-            silent -= self._outdated
-        has_heard_all = not silent and _knows_every_site(homes.local)
+        if waited_s >= FIRST_TRY_S and (word := homes.local.get(Search, homes.local.restored_at)):
+            silent -= {*word.given_up}
+        has_heard_all = _knows_every_site(homes.local) and (
+            not silent or _is_enough_to_salvage(self._shown)
+        )
         source = best_source(self._shown, has_heard_all, self._known)
         if source and source.is_latest:
             if not (found := await self._read(source)):
@@ -213,6 +233,7 @@ class TakingBack:
             found = await self._read(source) if source else NO_COPY
             if not found:
                 return
+            await self._before_salvage(found)
             await self._take(self._salvages, found)
             await homes.write_now(partial(self._finish, None))
         elif silent and waited_s >= FIRST_TRY_S:
@@ -229,9 +250,7 @@ class TakingBack:
                     epoch = homes.local.restored_at
                     head = await homes.write(site, OPEN, epoch, TIMEOUT_S)
                     self._shown[site] = if_sealed(homes.rpc.network, homes.group, head)
-            except SkerryError as error:
-                if OTHER_VERSION in error.message:
-                    self._outdated.add(site)
+            except SkerryError:
                 await asyncio.sleep(2 * RETRY_S)
         self._news.set()
 

@@ -1,6 +1,6 @@
-"""A site's side: it stores a region's rows without reading them, and gives them back."""
+"""A site's side: it stores a region's rows, and gives them back."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from typing import TypeVar
 
@@ -62,7 +62,7 @@ def _doubt_after_blackout(homes: Homes, tx: Transaction) -> None:
     """Its disks may have gone back together with the region's."""
     for held in tx.query(Deposit).all() if homes.replica.follows_blackout else ():
         if held.stamp:
-            tx.put(_doubted(held))
+            tx.put(_doubted(held_for(tx, held.region)))
 
 
 def _doubted(held: Deposit) -> Deposit:
@@ -78,7 +78,30 @@ def _held(reader: Reader) -> Deposit:
 
 def held_for(reader: Reader, region: str) -> Deposit:
     held = reader.get(Deposit, region) or Deposit(region=region)
-    return held if held.revision > reader.restored_at else _doubted(held)
+    return (
+        held if held.revision > reader.restored_at else replace(_doubted(held), was_restored=True)
+    )
+
+
+def deposited(reader: Reader, region: str) -> Reader:
+    """That region's tables as this site has them, without their indexes. A seal covers no part."""
+    return Reader(_Copy(reader, held_for(reader, region)), reader.peer)
+
+
+class _Copy:
+    def __init__(self, reader: Reader, head: Deposit) -> None:
+        self._rows = reader.query(DepositedRow).where(
+            region=head.region, generation=head.generation
+        )
+        self.revision, self.restored_at = head.through, head.epoch
+
+    def get(self, key: bytes, /) -> bytes | None:
+        row = self._rows.where(key=key).first()
+        return row.body if row else None
+
+    def scan(self, start: bytes, end: bytes, reverse: bool = False) -> Iterator[Row]:
+        rows = self._rows.where(key__gte=start, key__lt=end).order_by("-" * reverse + "key")
+        return ((row.key, row.body) for row in rows)
 
 
 def _open(tx: Transaction, epoch: int) -> Deposit:
@@ -99,7 +122,9 @@ def _store(tx: Transaction, batch: Batch) -> tuple[Deposit, bool]:
             tx.put(replace(row, body=body))
     if batch.through:
         held = replace(held, generation=batch.generation, epoch=held.fence, through=batch.through)
-        held = replace(held, trustees=batch.trustees, seal=batch.seal, sealed_for=())
+        held = replace(
+            held, trustees=batch.trustees, seal=batch.seal, sealed_for=(), was_restored=False
+        )
     rows = tx.query(DepositedRow).where(region=held.region).limit(ROWS_CLEARED_AT_ONCE)
     unused = rows.where(generation__lt=held.generation).all()
     unused = unused or rows.where(generation__gt=batch.generation).all()
