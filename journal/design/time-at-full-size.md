@@ -200,3 +200,10 @@ and still the old index. **The cluster was too small.** The fleet's 44 machines 
 1. **Launches no longer add links.** Dials rose only later, to 3,000 a second, as some machines starved.
 2. **Five sites had nine tenths of the slowest launches,** which spent 7 s connecting and 17 s outside the handler. So the door does not yet keep a starved machine's answers quick. One busy node spent 15% of its time in other nodes' handshakes.
 3. **The faults fell on a fleet that was already failing,** so they show little. The cut of a tenth of the sites brought 7,500 dials a second, which had ended a minute later. The lost region and the dead index node brought none.
+
+## Questions for the new index and directory
+
+The index now has 30 whole copies, a region shows only what its trustees have, and callers no longer dial a failing far site.
+
+1. Do 1,000 sites with hubs carry the peak on 56 machines, where 44 were too few? Are polls and listings answered?
+2. If so, do 5,000 sites start, and what is their first bottleneck? They need about 128 machines for their memory.
