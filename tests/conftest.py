@@ -52,6 +52,6 @@ def fleet(make_fleet: Callable[..., "Fleet"]) -> "Fleet":
 
 
 @pytest.fixture
-def no_deletes_kept(monkeypatch):
-    """Hosts tell a restored site of no delete, as if they had lost that file or had run 0.6.0."""
-    monkeypatch.setattr("skerry.agent.deletes.DeleteLog.after", lambda *_: ())
+def no_archives(monkeypatch):
+    """Hosts keep no archive, so a site that goes back has only their guests to go by."""
+    monkeypatch.setattr("skerry.agent.archive.ArchiveFiles", lambda *_: None)

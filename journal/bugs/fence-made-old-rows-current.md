@@ -1,6 +1,6 @@
 # A fence after a restore made the backup's rows pass for current
 
-**Fixed, but for the case at the end.** Found by a model, reading the release's stated limits and then trying them on real processes.
+**Fixed.** The case at the end, and the refusals below, went when [sites began to replay their archives](../design/replaying.md). Found by a model, reading the release's stated limits and then trying them on real processes.
 
 A site was restored with one host off, and that host was fenced as the 503 advised. A renamed server then read with its old name and an age of 0, and a
 newer one got 404. Both came back with the host.

@@ -1,6 +1,6 @@
 # A restore ends a move that was not yet confirmed
 
-**Open.** Found by a model, reading the code. The simulator shows it.
+**Fixed** since, as [a site replays its archive](../design/replaying.md). Found by a model, reading the code. The simulator shows it.
 
 A server was migrated after its site's backup, and awaited confirmation. After the restore it was ACTIVE on its new host, and a revert got 409. The former disk was kept as a guest with no record,
 which `skerry doctor` names. A move that the backup has is not affected. The manual says so.
@@ -9,4 +9,4 @@ which `skerry doctor` names. A move that the backup has is not affected. The man
 
 **Not built.** Once both hosts are heard, the copy could become the move's source again. That also starts the timer which erases it, so the site must be sure that neither end has changed.
 
-**Test.** `test_a_move_that_began_after_the_backup_can_still_be_reverted` in `tests/compute/test_open_restores.py` is expected to fail.
+**Test.** `test_a_move_that_began_after_the_backup_can_still_be_reverted` in `tests/compute/test_open_restores.py` passes now.

@@ -4,7 +4,7 @@
 address or port leaves the site, until two of those archives have its entry. `skerry group restore SITE` replays the newest of them. [The manual](../../docs/internals/archives.md) has the rules.
 
 **Result.** With one agent for the site, a life costs 2.6% more bytecodes, 2.2 more syncs and no more messages. With an agent on each of 40 hosts, it costs 15% more bytecodes, and 11% more at the nodes.
-Keepsakes and notes still exist beside the archives, so that rise stays until they go.
+Those figures are of archives beside keepsakes and notes. [A later entry](replaying.md) has the site's own replay, the deletion of both, and today's costs.
 
 ## The problem
 
@@ -77,17 +77,15 @@ The least that the gate can cost is two exchanges and two syncs for each batch o
 Three hosts with two entries, cuts and an election did not end within a minute. Ten variants must fail: one archive, no sync before the confirmation, obeying before storing, not hearing every host,
 dropping the whole archive at a fresh start, no epochs, owing what passed on one archive, no runs, and the two below.
 
-The model found two rules that the design lacked. **Neither is built,** and the two searches with rollbacks are of the design with them. Today keepsakes cover that case.
+The model found two rules that the design lacked. Both have [since been built](replaying.md), and the two searches with rollbacks are of the design with them.
 
 1. After all disks have gone back, a site must stream to no host until it has compared every host's archive with its log. Otherwise the first host gets a second history of the same epoch, which can be
    longer than the true one. My first rule compared each host only before streaming to that host.
 2. A site that goes on without a host after a power cut must outrank whatever that host holds. Otherwise a later restore can take that host's longer, abandoned history.
 
-## A site that replays by itself: tried, and not yet in the product
+## A first trial of a site that replays by itself
 
-The operator's command covers lost disks. A loss that a host or the region shows, and `vouch --accept-loss`, still rest on keepsakes, so none of those can go yet.
-
-`experiments/archives/replaying.py` adds the missing part from outside, in the simulator. After a blackout, a new leader hears its hosts' archives before its first transaction. If one is ahead of its log, it
+`experiments/archives/replaying.py`, as of commit 25c7dd2a, added this from outside, in the simulator. After a blackout, a new leader hears its hosts' archives before its first transaction. If one is ahead of its log, it
 
 1. commits a mark that names that archive's revision, during which no replica answers a read;
 2. commits the difference between the two states, in as many entries as that takes;
@@ -100,28 +98,13 @@ A later leader that finds the mark takes the difference afresh. The store's prot
 | With the replay. The leader was killed halfway in 40, and an idle host was lost in 31. | 60 | All were kept. |
 | Without it | 6 | All were lost. |
 
-It is left out for these reasons.
+It was left out for these reasons.
 
 - **It must come before any write.** Today a site takes edits and deletes while it awaits its hosts, and a later replay would drop those. So after every power cut the site would serve nothing until all hosts but one are heard.
   That is a new wait, and for a cut site with two dead hosts it has no end. The region's word can end it, as it does today, but then the model's second rule is needed. That choice changes a promise.
 - The simulator's true log knows a loss, but not entries that come back. It would judge the half-replayed states.
 - Followers' watchers see those states too. None failed in the trial, which had no workers, images, sets or tenants' networks.
 - The trial covers no accepted loss, shared agent, damaged archive or agent of 0.8.0, and reads still show the old state until the mark is committed.
-
-## What is left, in order
-
-1. Put the replay into `archive`, with a hook in `Replica._may_begin`. It also runs for an accepted loss, and only once the group uses the format of 0.9.0. An `Offer` must name its hosts, and nodes must be allowed to read offers.
-2. Add a number to a label's rank that a site raises by the clock when it goes on without a host (the model's second rule).
-3. Have the doctor name a site with fewer than two archives. Today only the gauge `archives` shows it. Have `skerry restart` wait for them, since without keepsakes they are the only copy.
-4. Decide what a restore from an old file means. With no keepsakes, every newer guest becomes a stray. The command should refuse a file while a host offers a newer archive.
-5. After a replay, stop treating hosts as unheard (`claims.is_unheard`), so that steps under way go on and nothing is refused. 56 source files ask that question, and 105 test files take a site back.
-   Their harness is `restore` and `power_cycle` in `tests/compute`, which should replay the agent's archive as `simulation/checks/archives.py` does.
-6. Delete all of `compute/restores` but `reconcile.py`, `strays.py` and `region_witness.py`, and `compute/agents/safekeeping.py`, `agent/{deletes,keepsakes}.py`, `compute/usage/lapses.py`, `compute/server_groups/restored_members.py`
-   and `networks/doubts.py`. That is about 1,950 lines, against the 1,000 that archives added. The quota recount stays. Then lower the ceiling of a life's syncs, by dropping `.seen` for hosts that keep an archive.
-7. Try every spare host's disk at once with a small write, so that the first wait does not grow with the number of slow ones. A host whose disk is still slow no longer offers again.
-8. Gate hosts' filters, if a restored site is to know exactly what they enforce. Any replica serves those today.
-
-For a hub, the parent is one more holder. `Stream`, `ArchiveFiles` and `Gate` know a holder only by its number and its label, and the files take a prefix. The gate would need a rule that awaits that one holder, and a hook on clients' replies.
 
 ## Wrong guesses
 

@@ -1,5 +1,7 @@
 # One way to hand hosts what a restore will need
 
+**Superseded** by [a site's replay of its archive](replaying.md).
+
 **Decision.** A site's leader owes its hosts a note of each delete, of each launch's key and server's edit, and of each change to a free port, a floating address, an aggregate, a setting, or a host's service, fence or BMC, until an agent says that it has saved it.
 `compute/agents/safekeeping.py` keeps that debt. Hosts append all notes to one file, and tell a restored site those that are newer than its backup.
 

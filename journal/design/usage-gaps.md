@@ -1,5 +1,7 @@
 # Usage after a restore is whole, or its gap is named
 
+**Superseded in part:** usage now comes back with [the archive](replaying.md), and only the gaps remain.
+
 **Decision.** A host's note of a delete carries that server's usage. A site records the period that each restore made it
 forget, and refuses a report that touches this period unless every host has told all that it saw.
 

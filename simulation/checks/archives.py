@@ -39,13 +39,12 @@ def replayed(fleet: Fleet, agent: Process) -> tuple[Label, Snapshot]:
 
 def check_archives(fleet: Fleet, site: str) -> None:
     """For a calm site. Each agent that runs, up to six, soon has all that it has committed."""
-    view = fleet.leader(site).program.store.replica.view
-    reached, agents = (view.restored_at, view.revision), agents_of(fleet, site)
+    reached, agents = fleet.leader(site).program.homes.local.revision, agents_of(fleet, site)
     due = min(MOST_HOLDERS, sum(agent.running for agent in agents))
 
     def level() -> list[Process]:
         running = (agent for agent in agents if agent.program)
-        return [agent for agent in running if agent.program.archive.files.whole.rank >= reached]
+        return [agent for agent in running if agent.program.archive.whole.revision >= reached]
 
     fleet.world.try_until(lambda: len(level()) >= due, CATCH_UP_S)
     if len(level()) < due:

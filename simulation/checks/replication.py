@@ -17,6 +17,7 @@ from skerry.store.machine import decode_effect
 from skerry.store.messages import VOUCHED, Base, Entry
 from skerry.store.recovery import Phase
 from skerry.store.replica import Replica
+from skerry.store.tables import REVISION_LEAD, STAGED_WHOLE, unstaged
 
 # A key, its value before, and its value after. None is no value.
 KeyChange = tuple[bytes, bytes | None, bytes | None]
@@ -212,10 +213,17 @@ class TrueLog:
         self._changes.append(changes := [])
         if not entry.data:
             return
-        for key, after in decode_effect(entry.data).writes.items():
+        writes = decode_effect(entry.data).writes
+        if is_replay := REVISION_LEAD in writes and STAGED_WHOLE in self.values:
+            replayed = unstaged(self.values | writes)
+            writes = {key: replayed.get(key) for key in sorted(self.values | replayed)}
+        for key, after in writes.items():
             changes.append((key, self.values.get(key), after))
             self._set(key, after)
-        self._on_commit(changes)
+        if is_replay:
+            self._on_loss([(key, after, before) for key, before, after in changes])
+        else:
+            self._on_commit(changes)
 
     def _set(self, key: bytes, value: bytes | None) -> None:
         if value is None:

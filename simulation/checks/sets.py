@@ -13,7 +13,6 @@ from skerry.compute.claims import hosts_of
 from skerry.compute.steps.stage import is_awaited
 from skerry.mapper.keys import pack
 from skerry.models.directory import Flavor
-from skerry.models.restores import UNHEARD_HOST
 from skerry.models.server_sets import ServerSet
 from skerry.models.servers import Server
 
@@ -113,8 +112,7 @@ class SetSteps:
             for end in (end for end in hosts_of(server) if not hosts[end].up):
                 if (claim := claims[end].get(server.id)) and is_awaited(server, claim):
                     return True
-        may_be_locked = server.locked or server.silent_host == UNHEARD_HOST
-        return bool(server.silent_host) and (may_be_locked or not self._is_fenced(server))
+        return bool(server.silent_host) and (server.locked or not self._is_fenced(server))
 
     def _is_fenced(self, server: Server) -> bool:
         """A fence that came with a backup may have been lifted since."""

@@ -1,6 +1,5 @@
 """Every node and agent of a fleet, wired as in production, inside one simulated world."""
 
-from collections import defaultdict
 from typing import Any
 
 from simulation.fleet.client import COMPUTE, IMAGE_ID, Client, flavor_id
@@ -9,7 +8,6 @@ from simulation.fleet.workers import Crew
 from simulation.world import Process, World
 from skerry.agent.agent import Agent
 from skerry.agent.fake import FakeHypervisor, Faults
-from skerry.agent.keepsakes import Keepsakes
 from skerry.hubs.protocol import first_voters
 from skerry.identity.bootstrap import bootstrap
 from skerry.lab.geography import round_trip_ms
@@ -42,7 +40,6 @@ class Fleet:
         self.regions = [name for name, group in self.groups.items() if group.kind == "region"]
         self.hypervisors: dict[str, FakeHypervisor] = {}
         # Like the guests, they outlive their agent.
-        self.keepsakes: defaultdict[str, Keepsakes] = defaultdict(Keepsakes)
         self.crews: dict[str, Crew] = {}
         self.anonymous = Client(self, self.sites[0])
         world.internet.round_trip_s = self._round_trip_s
@@ -168,8 +165,7 @@ class Fleet:
         async def runs_a_node() -> bool:
             return bool(self.groups[site].parent)
 
-        hypervisor, kept = self.hypervisors[site], self.keepsakes[site]
-        return Agent(rpc, hypervisor, process.disk, keepsakes=kept, runs_a_node=runs_a_node)
+        return Agent(rpc, self.hypervisors[site], process.disk, runs_a_node=runs_a_node)
 
     async def _run_operator(self, process: Process) -> Homes:
         rpc = Rpc(process.runtime, process.network, self._topology())

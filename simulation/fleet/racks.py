@@ -10,7 +10,6 @@ from simulation.fleet.fleet import Fleet
 from simulation.world import Process
 from skerry.agent.agent import Agent
 from skerry.agent.fake import FakeHypervisor
-from skerry.agent.keepsakes import Keepsakes
 from skerry.compute.fencing import bmcs, outside
 from skerry.compute.orders import HostSpec
 from skerry.mapper import replace
@@ -26,7 +25,7 @@ class RackHost:
         self.uuid: UUID | None = UUID(int=number)
         spec = HostSpec(self.name, vcpus, 4096 * vcpus, 100 * vcpus, system_uuid=self.uuid)
         self.hypervisor = FakeHypervisor([spec])
-        self.is_on, self._fleet, self._keepsakes = True, fleet, Keepsakes()
+        self.is_on, self._fleet = True, fleet
         self.ip, self.bmc_ip, self.password = f"192.0.2.{number}", f"198.51.100.{number}", "secret"
         # "dead" answers nothing, and "stuck" takes the order but stays on.
         self.bmc_fault: str | None = None
@@ -68,7 +67,7 @@ class RackHost:
 
     async def _run_agent(self, process: Process) -> Agent:
         rpc = Rpc(process.runtime, process.network, Topology(self._fleet.groups.values()))
-        return Agent(rpc, self.hypervisor, process.disk, keepsakes=self._keepsakes)
+        return Agent(rpc, self.hypervisor, process.disk)
 
 
 def add_rack(fleet: Fleet, site: str, count: int, vcpus: int = 16) -> list[RackHost]:

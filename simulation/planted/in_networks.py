@@ -1,7 +1,6 @@
 """Bugs in tenants' networks."""
 
 from simulation.planted import Bugs
-from skerry.mapper import replace
 from skerry.networks.blocks.holding import fitting
 
 BUGS = Bugs("networks")
@@ -18,11 +17,6 @@ def count_no_port(_count, *_arguments):
     return None
 
 
-@plant("compute.restores.adoption.take_back", "ports and their claims agree")
-def give_a_restored_server_its_ports_without_their_claims(_take_back, _tx, server, kept):
-    return replace(server, ports=kept.ports)
-
-
 @plant("networks.blocks.grants.Grants._free", "an address is at one site")
 def grant_a_block_that_another_site_has(_free, grants, lack):
     return fitting(grants._plan, lack)
@@ -33,6 +27,6 @@ def move_a_port_with_its_neighbours_addresses(span_of, port):
     return tuple((start - 1, stop + 1) for start, stop in span_of(port))
 
 
-@plant("compute.restores.free_ports.redo", "networks: durability")
-def redo_nothing_that_hosts_noted(_redo, _tx, _note):
-    return None
+@plant("archive.hearing.Hearing._open", "networks: durability")
+async def replay_no_archive(real, hearing, holder):
+    return (await real(hearing, holder))._replace(values=None)

@@ -6,6 +6,7 @@ from simulation.planted import Bugs
 from skerry.mapper import replace
 from skerry.models.kept_room import KeptRoom
 from skerry.models.layouts import HostLayout
+from skerry.models.usage import UsedSpan
 
 BUGS = Bugs("room")
 plant = BUGS.plant
@@ -55,6 +56,8 @@ def bill_a_new_flavor_from_the_first_boot(metered, tx, server):
     return replace(metered(tx, server), flavor_since=server.flavor_since)
 
 
-@plant("compute.usage.meter.recall", BILLED)
-def bill_no_server_that_came_and_went_since_the_backup(*_):
-    pass
+@plant("archive.staging._stage_some", BILLED)
+def bill_no_server_that_came_and_went_since_the_backup(stage_some, pairs, writes):
+    stage_some(
+        [pair for pair in pairs if not pair[0].startswith(UsedSpan.schema.primary.prefix)], writes
+    )

@@ -7,7 +7,9 @@ second site spends whatever quota the first lets go of.
 import logging
 from collections import Counter
 from collections.abc import Coroutine
+from contextlib import ExitStack
 from typing import Any, TypeVar
+from unittest.mock import patch
 
 from simulation.checks import Violation
 from simulation.checks.disks import Disks
@@ -17,11 +19,13 @@ from simulation.fleet.client import IMAGE_ID, flavor_id
 from simulation.fleet.desk import Desk
 from simulation.scenarios.disks import REAL_IMAGE
 from simulation.world import World
+from skerry.agent import archive
 from skerry.agent.fake import Faults
 from skerry.compute import claims
 from skerry.compute.orders import HostChange, SettingsChange
 from skerry.compute.site.host_admin import HostAdmin
 from skerry.mapper import replace
+from skerry.models.archives import ArchiveHold
 from skerry.models.hosts import Host, Hypervisor
 from skerry.models.servers import Server
 from skerry.models.size import Size
@@ -34,6 +38,8 @@ T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 TURNS = 50
+# In this share of runs hosts keep no archive, so a restored site has only the guests to go by.
+WITHOUT_ARCHIVES = 0.4
 LIMIT = Size(instances=7, cores=12, ram_mb=11 * 1024)
 SITE, OTHER_SITE = "site-001", "site-002"
 # The longest lets a silent host be marked down, and the leader do its chores.
@@ -145,9 +151,11 @@ class GuestsScenario:
 
     def _end(self) -> None:
         self._hypervisor.faults = Faults()
-        self._configure(confirm_resize_after_s=0)
         for host in sorted(self._disks.off):
             self._switch(host)
+        # A restored site takes no change while it awaits a host's archive.
+        self._world.run_until(self._takes_changes, SETTLING_S)
+        self._configure(confirm_resize_after_s=0)
         self._wait(SETTLING_S)
         for host in self._run(self._hosts.at_site(None, SITE)):
             if host.refusal == "incomplete_disk" and host.name in self._wiped_unknown_to_site:
@@ -165,6 +173,10 @@ class GuestsScenario:
                 raise Violation("guests match their servers", f"{server} has {guest}")
             if guest is None and not server.left_on and self._disks.live_host(server.id):
                 raise Violation("no live disk is disowned", str(server))
+
+    def _takes_changes(self) -> bool:
+        leader = self._fleet.current_leader(SITE)
+        return leader is not None and not leader.program.homes.local.row(ArchiveHold, SITE)
 
     def _lose_host_in_a_step(self) -> object:
         """It dies before or after the step takes effect, and is soon given up or wiped."""
@@ -357,4 +369,7 @@ class GuestsScenario:
 
 
 def run(world: World) -> Counter[str]:
-    return GuestsScenario(world).run()
+    with ExitStack() as patches:
+        if world.random_for("archives").random() < WITHOUT_ARCHIVES:
+            patches.enter_context(patch.object(archive, "ArchiveFiles", lambda *_: None))
+        return GuestsScenario(world).run()

@@ -5,6 +5,7 @@ import pytest
 from simulation.checks.archives import check_archives, gated_orders, has_synced
 from skerry.agent.archive import REST_S, HostArchive
 from skerry.archive.gate import MOST_HOLDERS, PATIENCE_S
+from skerry.models.ports import PortRow
 from skerry.runtime.errors import Conflict
 from tests.archive.racks import SITE
 from tests.networks.neutron import Neutron, address_of, on
@@ -90,13 +91,12 @@ def test_slow_disks_do_not_take_turns_at_holding_orders_up(make_rack):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, reason="The gate tries only five spare hosts at a time.")
 def test_the_first_wait_does_not_grow_with_the_number_of_slow_disks(make_rack):
     site = make_rack(100)
     sound, *slow = site.rack
     for host in slow:
         host.agent.drive.sync_s = (1.5, 1.5)
-    assert site.wait_s_for(sound, site.launch_on(sound), within_s=120)[0] < PATIENCE_S + 1
+    assert site.wait_s_for(sound, site.launch_on(sound), within_s=120)[0] < 1.5
 
 
 def test_a_lone_host_stores_an_order_before_it_obeys(make_rack):
@@ -169,6 +169,10 @@ def test_nothing_leaves_a_site_before_its_archive_has_that(make_fleet, leaves):
     fleet.agent(giver).drive.sync_s = (0.9, 0.9)
     began, before = fleet.world.now, fleet.leader(giver).program.homes.local.revision
     fleet.tenant.launch(site=heir, **wanted).expect(202)
+    if leaves == "port":
+        fleet.world.run_until(
+            lambda: fleet.leader(heir).program.homes.local.row(PortRow, port["id"])
+        )
     assert fleet.world.now - began > 0.9
     assert has_synced(fleet.agent(giver), before + 1)
 

@@ -3,7 +3,6 @@ from collections.abc import Callable
 import pytest
 
 from simulation.fleet import Fleet
-from skerry.agent.keepsakes import Keepsakes
 from tests.compute.sites import Site
 
 
@@ -17,9 +16,3 @@ def make_site(make_fleet: Callable[..., Fleet]) -> Callable[..., Site]:
 def site(make_site: Callable[..., Site]) -> Site:
     """Two hosts of 16 cores."""
     return make_site()
-
-
-@pytest.fixture
-def no_keepsakes(monkeypatch: pytest.MonkeyPatch) -> None:
-    """Hosts keep no records of their servers, as under 0.6.0, so a restore has only the guests."""
-    monkeypatch.setattr(Keepsakes, "keep", lambda *_: None)

@@ -5,6 +5,7 @@ from typing import Any, TypeVar
 
 from simulation.fleet import Fleet
 from simulation.fleet.client import COMPUTE, Client
+from skerry.agent.archive import PREFIX
 from skerry.agent.fake import Faults
 from skerry.compute.orders import Finding, HostChange, HostSpec, SettingsChange
 from skerry.compute.site.host_admin import HostAdmin
@@ -62,6 +63,15 @@ class Site:
         for guest in self.hypervisor.guests(host) if is_wiped else ():
             self.hypervisor._place(host, replace(guest, power="absent"))
         self._set_hosts(off=[spec for spec in self._switched_off if spec.name != host])
+
+    def lose_archive(self) -> None:
+        """With its agent's restart. Go back at once, or the site sends it another."""
+        is_running, files = self.agent.running, self.agent.drive.files
+        self.agent.kill()
+        for name in [name for name in files if name.startswith(PREFIX)]:
+            del files[name]
+        if is_running:
+            self.agent.start()
 
     def take_host(self, host: str, former: "Site") -> None:
         """An empty one, which the former site removes."""

@@ -1,15 +1,10 @@
 """A restored site takes back from its hosts the records that its backup lacks."""
 
-import os
-
 import pytest
 
 from simulation.fleet.client import COMPUTE, IMAGE_ID
-from skerry.agent.keepsakes import Keepsakes
 from skerry.agent.witness import Witness
-from skerry.compute.agents.protocol import Keepsake
 from skerry.compute.restores import region_witness
-from skerry.mapper import replace
 from skerry.models.servers import Server
 from skerry.runtime.errors import Conflict
 from tests.compute.sites import HOST_1, HOST_2, HOST_3, cores_used, listed, new_flavor
@@ -102,12 +97,7 @@ def test_a_batchs_key_is_answered_with_its_first_server_whichever_come_back(site
         assert site.tenant.launch(1, site.name, **batch).expect(202).id == first
 
 
-@pytest.mark.parametrize("others_have_it", [False, True])
-def test_a_repeat_is_not_called_invalid_while_a_host_that_may_have_its_key_is_silent(
-    site, monkeypatch, others_have_it
-):
-    if not others_have_it:
-        monkeypatch.setattr("skerry.compute.restores.free_ports._note_of_key", lambda *_: None)
+def test_a_repeat_is_not_called_invalid_while_its_servers_host_is_silent(site):
     order, backup = {"key": "k", "flavorRef": new_flavor(site.fleet, "brief")}, back_up(site)
     site.world.run_for(5)
     first = site.tenant.launch(1, site.name, **order).expect(202).id
@@ -116,8 +106,7 @@ def test_a_repeat_is_not_called_invalid_while_a_host_that_may_have_its_key_is_si
     site.switch_off(host := site.host_of(first))
 
     go_back(site, backup)
-    again = site.tenant.launch(1, site.name, **order).expect(202 if others_have_it else 503)
-    assert not others_have_it or again.id == first
+    assert site.tenant.launch(1, site.name, **order).expect(202).id == first
     site.switch_on(host)
     site.world.run_for(5)
     assert site.tenant.launch(1, site.name, **order).expect(202).id == first
@@ -148,7 +137,6 @@ def test_no_server_is_called_absent_while_a_host_that_may_have_it_is_silent(site
     go_back(site, backup)
     site.admin.show(gone).expect(404)
     site.admin.show(server_id).expect(503)
-    site.admin.destroy(server_id).expect(503)
     site.switch_on(HOST_1)
     site.world.run_for(5)
     assert shown(site, server_id)["status"] == "ACTIVE"
@@ -253,7 +241,7 @@ def test_a_server_that_was_deleted_since_the_backup_stays_gone(site):
     site.tenant.show(server_id).expect(404)
 
 
-@pytest.mark.usefixtures("no_deletes_kept")
+@pytest.mark.usefixtures("no_archives")
 def test_a_forgotten_delete_does_not_erase_the_disk_that_an_evacuation_has_made_since(site):
     server_id = site.admin.boot(1, f"{site.name}:{HOST_1}")
     backup = back_up(site)
@@ -283,9 +271,9 @@ def test_of_two_copies_the_newer_is_the_server_whichever_is_heard_first(site, la
     go_back(site, backup)
     site.switch_on(late)
     site.world.run_for(10)
-    assert (shown(site, server_id)["status"], site.host_of(server_id)) == ("ACTIVE", HOST_2)
+    assert (shown(site, server_id)["status"], site.host_of(server_id)) == ("VERIFY_RESIZE", HOST_2)
     assert site.powers_of(server_id) == {HOST_1: "stopped", HOST_2: "running"}
-    assert kinds(site) == {server_id: "unknown_guest"}
+    assert kinds(site) == {}
 
 
 def test_a_server_that_is_deleted_after_the_restore_is_not_brought_back_by_a_late_host(site):
@@ -306,25 +294,12 @@ def test_a_server_that_is_deleted_after_the_restore_is_not_brought_back_by_a_lat
 def test_a_guest_that_came_with_no_record_gets_one_when_its_host_attaches(site):
     backup = back_up(site)
     server_id = site.tenant.boot()
-    site.agent.kill()
-    site.fleet.keepsakes[site.name] = Keepsakes()
-    site.agent.start()
+    site.world.run_for(30)
+    site.lose_archive()
     site.world.run_for(3)
 
     go_back(site, backup)
     assert shown(site, server_id)["status"] == "ACTIVE"
-
-
-@pytest.mark.parametrize("damage", ["garbage", "another's"])
-def test_a_record_that_is_not_its_guests_is_not_adopted(site, damage):
-    backup, keepsakes = back_up(site), site.fleet.keepsakes[site.name]
-    for host in (HOST_1, HOST_2):
-        site.admin.boot(1, f"{site.name}:{host}")
-    (own,), (other,) = keepsakes.on(HOST_1), keepsakes.on(HOST_2)
-    keepsakes.keep([replace(own, body=b"\x93?" if damage == "garbage" else other.body)])
-
-    go_back(site, backup)
-    assert kinds(site) == {own.server_id: "unknown_guest"}
 
 
 @pytest.mark.parametrize("is_in_the_backup", [True, False])
@@ -394,29 +369,6 @@ def test_a_change_waits_for_an_agent_that_has_yet_to_find_the_restored_site(site
         "delete": lambda: tenant.destroy(server_id),
         "launch": lambda: tenant.launch(1, site.name),
     }[change]().expect(201, 202, 204)
-
-
-def test_keepsakes_outlive_their_process_and_a_torn_line(tmp_path):
-    path, first = tmp_path / "keepsakes", Keepsake("h", "a", 1, b"\x00\n")
-    keepsakes = Keepsakes(path)
-    keepsakes.keep([first, Keepsake("h", "b", 1, b"old")])
-    keepsakes.keep([newer := Keepsake("h", "b", 2, b"new")])
-    path.write_bytes(path.read_bytes() + b'["h", "c", 3')
-
-    keepsakes = Keepsakes(path)
-    keepsakes.keep([later := Keepsake("h", "d", 4, b"")])
-    assert Keepsakes(path).on("h") == [first, newer, later]
-    assert path.stat().st_mode & 0o077 == 0
-
-
-def test_real_guests_keepsakes_are_on_the_disk_before_they_replace_the_file(tmp_path, monkeypatch):
-    path, synced = tmp_path / "keepsakes", []
-    keepsakes = Keepsakes(path, has_real_guests=True)
-    keepsakes.keep([Keepsake("h", "a", 1, b"stays"), Keepsake("h", "b", 1, b"goes")])
-    monkeypatch.setattr(os, "fsync", lambda file: synced.append(os.fstat(file)))
-    keepsakes.drop("h", "b", erases=True)
-    now = path.stat()
-    assert [(file.st_ino, file.st_size) for file in synced] == [(now.st_ino, now.st_size)]
 
 
 def test_a_rebuild_since_the_backup_brings_back_where_its_image_is_kept(site):

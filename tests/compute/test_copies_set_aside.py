@@ -9,6 +9,8 @@ from tests.compute.test_restored_guests import do, migrate
 from tests.compute.test_restored_guests import server_id as server_id
 from tests.compute.test_restored_guests import site as site
 
+pytestmark = pytest.mark.usefixtures("no_archives")
+
 
 @pytest.fixture
 def lost(site, server_id):

@@ -44,7 +44,7 @@ def test_a_move_counts_until_its_new_host_is_down(site, server_id):
     assert f"{HOST_2}, which is down" in outcome(site, server_id).failed[server_id]
 
 
-@pytest.mark.usefixtures("no_keepsakes")
+@pytest.mark.usefixtures("no_archives")
 def test_a_host_that_runs_an_unknown_guest_is_not_drained(site):
     backup = back_up(site)
     running, stopped = (site.admin.boot(1, f"{site.name}:{HOST_1}") for _ in range(2))

@@ -1,5 +1,6 @@
 """A restored site puts a server that has lost its guest on a copy that it set aside."""
 
+import pytest
 from msgspec.structs import replace
 
 from tests.compute.sites import HOST_1
@@ -8,6 +9,8 @@ from tests.compute.test_host_identity import machine as machine
 from tests.compute.test_host_identity import site as site
 from tests.compute.test_restore import back_up, kinds, restore
 from tests.compute.test_restored_guests import migrate
+
+pytestmark = pytest.mark.usefixtures("no_archives")
 
 
 def test_a_server_is_put_on_its_copy_if_the_last_host_to_be_heard_lacks_it(site, machine):

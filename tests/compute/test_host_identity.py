@@ -185,6 +185,7 @@ def test_a_real_host_takes_no_step_while_its_directory_is_gone_from_under_it(sit
     assert (site.admin.show(server_id).status, site.host(RACK.name).up) == (404, True)
 
 
+@pytest.mark.usefixtures("no_archives")
 def test_a_restored_site_believes_no_host_that_has_domains_without_directories(site, machine):
     backup = back_up(site)
     boot(site)

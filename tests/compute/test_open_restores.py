@@ -1,4 +1,4 @@
-"""What a site's restore still gets wrong."""
+"""What a restore got wrong before hosts kept archives."""
 
 import pytest
 
@@ -10,26 +10,17 @@ from tests.compute.test_restore import back_up, restore
 from tests.compute.test_restored_guests import migrate
 
 
-def still_open(name):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
-
-
-@still_open("fence-made-old-rows-current")
-def test_a_listing_has_a_fenced_hosts_newer_server_or_names_its_site(site):
+def test_a_listing_has_a_fenced_hosts_newer_server(site):
     backup = back_up(site)
     boot(site)
     site.switch_off(HOST_1)
     restore(site, backup)
     fence(site, HOST_1)
     reply = site.admin.get(f"{COMPUTE}/servers")
-    is_named = reply.headers.get("skerry-unavailable-sites", "0") != "0"
-    assert reply.status == 503 or is_named or reply.json["servers"]
+    assert reply.expect(200).json["servers"]
 
 
-@pytest.mark.parametrize(
-    "is_in_backup",
-    [True, pytest.param(False, marks=still_open("restore-ends-an-unconfirmed-move"))],
-)
+@pytest.mark.parametrize("is_in_backup", [True, False])
 def test_a_move_that_began_after_the_backup_can_still_be_reverted(site, is_in_backup):
     server_id, backups = site.admin.boot(1, f"{site.name}:{HOST_1}"), [back_up(site)]
     migrate(site, server_id, HOST_2)

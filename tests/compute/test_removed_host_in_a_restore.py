@@ -5,11 +5,10 @@ import pytest
 from simulation.fleet import Fleet, Layout
 from simulation.fleet.desk import Desk
 from simulation.fleet.racks import add_rack
-from skerry.compute.restores.removed_hosts import HOST_REMOVED
+from skerry.compute.servers.lifecycle import NO_GUEST
 from skerry.compute.site import rosters
 from skerry.listing import deletions
 from skerry.mapper import replace
-from skerry.models.deletions import Survivors
 from skerry.models.hosts import Host
 from skerry.operator.install.inventory import Machine
 from skerry.operator.repair import backups
@@ -117,18 +116,16 @@ def test_a_server_whose_delete_the_site_had_forgotten_stays_deleted(
         site.agent.start()
         site.world.run_for(30)
         site.admin.show(deleted).expect(404)
-        assert site.admin.show(moved).server["fault"]["message"] == HOST_REMOVED
+        assert site.admin.show(moved).server["fault"]["message"] == NO_GUEST
         assert site.store.get(Host, host.name) is None
     delete(site, moved)
     assert site.findings() == []
 
 
-@pytest.mark.parametrize(
-    ("is_forgotten", "is_alone"), [(False, False), (True, False), (True, True)]
-)
+@pytest.mark.parametrize("is_forgotten", [False, True])
 @pytest.mark.parametrize("awaited_as", ["another host is dead", "no command was given"])
 def test_evacuating_a_removed_host_that_is_awaited_starts_no_deleted_server(
-    attended, monkeypatch, awaited_as, is_forgotten, is_alone
+    attended, monkeypatch, awaited_as, is_forgotten
 ):
     site = attended
     if is_forgotten:
@@ -148,15 +145,13 @@ def test_evacuating_a_removed_host_that_is_awaited_starts_no_deleted_server(
         dead = (host,)
     site.world.run_for(30)
     for each in dead:
-        site.change(each.name, fenced=True)
+        if site.store.get(Host, each.name):
+            site.change(each.name, fenced=True)
     site.world.run_for(15)
-    if is_alone:
-        site.admin.act(deleted, "evacuate", {}).expect(200)
-    else:
-        site.run(site.hosts.evacuate(None, site.host(host.name)))
-    site.world.run_for(15)
+    site.admin.act(deleted, "evacuate", {}).expect(404)
     for each in dead:
-        site.run(site.hosts.remove(None, site.host(each.name)))
+        if site.store.get(Host, each.name):
+            site.run(site.hosts.remove(None, site.host(each.name)))
     site.admin.show(deleted).expect(404)
     assert site.findings() == []
 
@@ -175,11 +170,9 @@ def test_a_server_that_outlived_a_removed_host_is_evacuated(attended, monkeypatc
     other.power_off()
     site.restore_by_hand(backup)
     site.world.run_for(30)
-    for each in host, other:
-        site.change(each.name, fenced=True)
+    site.change(other.name, fenced=True)
     site.world.run_for(15)
-    assert site.store.get(Survivors, host.name)
-    site.run(site.hosts.evacuate(None, site.host(host.name)))
+    site.run(site.hosts.evacuate(None, site.host(other.name)))
     site.world.run_for(15)
     assert site.admin.show(moved).server["status"] == "ACTIVE"
 
@@ -283,7 +276,7 @@ def test_a_site_that_goes_back_by_itself_removes_no_host(site, monkeypatch, has_
     else:
         site.admin.launch().expect(503)
         site.change(host.name, fenced=True)
-        site.run(site.hosts.remove_unknown_guest(None, site.host(host.name), moved))
+        site.world.run_for(5)
         site.run(site.hosts.remove(None, site.host(host.name)))
     site.admin.boot(key="new")
     assert site.powers_of(moved) == {HOST_1: "running"}

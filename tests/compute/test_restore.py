@@ -2,7 +2,9 @@
 
 import pytest
 
+from simulation.checks.archives import agents_of
 from skerry.mapper import replace
+from skerry.models.archives import ArchiveHold
 from skerry.runtime.errors import NotFound
 from skerry.store import restore_replica, restored_revision
 from skerry.store.operations import download_backup
@@ -36,14 +38,34 @@ def restore(site, backup):
 
         node.main = main
         node.start()
-    site.fleet.wait_until_serving()
+    wait_until_settled(site)
+
+
+def wait_until_settled(site):
+    """Until it serves, or has heard every agent that runs and awaits another."""
+
+    def awaits_others():
+        leader = site.fleet.current_leader(site.name)
+        hold = leader and leader.program.homes.local.get(ArchiveHold, site.name)
+        if not (hold and hold.has_gone_back):
+            return None
+        agents = (each for each in agents_of(site.fleet, site.name) if each.program)
+        present = {host.name for each in agents for host in each.program._driver.hosts}
+        return bool(hold.awaited) and (present.isdisjoint(hold.awaited) or world.now > cut_off_by)
+
+    def is_settled():
+        is_waiting = awaits_others()
+        return not site.fleet.not_serving() if is_waiting is None else is_waiting
+
+    world, cut_off_by = site.fleet.world, site.fleet.world.now + 10
+    world.run_until(is_settled, 60)
 
 
 def kinds(site):
     return {finding.subject: finding.kind for finding in site.findings()}
 
 
-@pytest.mark.usefixtures("no_keepsakes")
+@pytest.mark.usefixtures("no_archives")
 def test_guests_that_a_backup_does_not_know_keep_their_room_address_and_quota(site):
     site.configure(network="192.0.2.0/29")
     known = site.tenant.boot(2, networks="auto")
@@ -65,7 +87,7 @@ def test_guests_that_a_backup_does_not_know_keep_their_room_address_and_quota(si
     assert site.cores_that_fit() == 32 - 15
 
 
-@pytest.mark.usefixtures("no_keepsakes")
+@pytest.mark.usefixtures("no_archives")
 def test_an_address_that_passed_to_an_unknown_guest_is_not_freed_with_its_former_server(site):
     site.configure(network="192.0.2.0/29")
     former, *_ = (site.tenant.boot(networks="auto") for _ in range(5))
@@ -81,7 +103,7 @@ def test_an_address_that_passed_to_an_unknown_guest_is_not_freed_with_its_former
     site.tenant.launch(networks="auto").expect(409)
 
 
-@pytest.mark.usefixtures("no_keepsakes")
+@pytest.mark.usefixtures("no_archives")
 def test_an_unknown_guest_goes_only_when_the_operator_says_so(site):
     known, backup = site.tenant.boot(), back_up(site)
     unknown = site.tenant.boot(8, networks="auto")
@@ -97,7 +119,7 @@ def test_an_unknown_guest_goes_only_when_the_operator_says_so(site):
     site.assert_books_balance()
 
 
-@pytest.mark.usefixtures("no_keepsakes")
+@pytest.mark.usefixtures("no_archives")
 def test_a_restore_boots_stops_and_shrinks_nothing(site):
     tenant = site.tenant
     deleted, stopped, grown = tenant.boot(), tenant.boot(), tenant.boot()
@@ -136,7 +158,7 @@ def test_an_instruction_in_the_backup_does_not_undo_later_ones(site):
     site.tenant.wait_for(server_id, "ACTIVE")
 
 
-@pytest.mark.usefixtures("no_keepsakes")
+@pytest.mark.usefixtures("no_archives")
 def test_agents_notice_disks_that_were_all_rolled_back_unannounced(site):
     nodes = site.fleet.nodes(site.name)
 
@@ -166,7 +188,7 @@ def test_a_cross_check_waits_until_the_comparison_of_guests_is_committed(site):
     assert kinds(site) == {server_id: "missing_guest"}
 
 
-@pytest.mark.usefixtures("no_deletes_kept")
+@pytest.mark.usefixtures("no_archives")
 def test_a_server_that_a_restore_brings_back_cannot_boot_into_room_that_was_sold_since(site):
     former, _ = site.tenant.boot(16), site.tenant.boot(16)
     backup = back_up(site)
@@ -182,7 +204,7 @@ def test_a_server_that_a_restore_brings_back_cannot_boot_into_room_that_was_sold
     site.tenant.destroy(former).expect(204)
 
 
-@pytest.mark.usefixtures("no_deletes_kept")
+@pytest.mark.usefixtures("no_archives")
 def test_a_server_that_was_booting_in_the_backup_and_deleted_since_is_not_booted_again(site):
     site.misbehave(boot_ms=2000)
     server_id = site.tenant.launch().expect(202).id
@@ -208,7 +230,7 @@ MOVES = [("resize", {"flavorRef": "c2"}), ("migrate", None)]
 
 
 @pytest.mark.parametrize("move", MOVES)
-@pytest.mark.usefixtures("no_deletes_kept")
+@pytest.mark.usefixtures("no_archives")
 def test_a_server_deleted_after_a_backup_in_mid_move_does_not_come_back_active(site, move):
     server_id, backup = backed_up_in_mid_move(site, *move)
     site.tenant.destroy(server_id)

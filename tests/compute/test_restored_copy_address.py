@@ -8,6 +8,8 @@ from tests.compute.sites import HOST_1, HOST_2
 from tests.compute.test_restore import back_up, restore
 from tests.compute.test_restored_guests import migrate
 
+pytestmark = pytest.mark.usefixtures("no_archives")
+
 
 @pytest.fixture
 def site(make_site):

@@ -14,7 +14,7 @@ from tests.compute.test_restored_guests import do, evacuate_from, migrate, runni
 @pytest.mark.parametrize(
     ("action", "argument"), [("reboot", {"type": "HARD"}), ("rebuild", {"imageRef": IMAGE_ID})]
 )
-@pytest.mark.usefixtures("no_deletes_kept")
+@pytest.mark.usefixtures("no_archives")
 def test_a_deleted_member_that_a_restore_brings_back_starts_only_within_its_policy(
     make_site, has_moved, policy, action, argument
 ):
@@ -49,7 +49,7 @@ def test_a_group_that_a_forgotten_fence_left_on_two_hosts_is_named_and_can_be_jo
     make_site, request, has_records
 ):
     if not has_records:
-        request.getfixturevalue("no_keepsakes")
+        request.getfixturevalue("no_archives")
     site = make_site(hosts=3)
     group = affinity_group(site.admin)
     members = [site.admin.boot(1, f"{site.name}:{HOST_1}", group=group) for _ in range(4)]

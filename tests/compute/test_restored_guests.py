@@ -66,6 +66,7 @@ def test_a_move_in_the_backup_does_not_confirm_itself_over_the_live_disk(site, s
     )
 
 
+@pytest.mark.usefixtures("no_archives")
 def test_a_move_whose_ends_have_swapped_keeps_the_newer_copy(site, server_id):
     migrate(site, server_id, HOST_2)
     backup = back_up(site)
@@ -80,6 +81,7 @@ def test_a_move_whose_ends_have_swapped_keeps_the_newer_copy(site, server_id):
     assert (site.host_of(server_id), kinds(site)) == (HOST_1, {server_id: "unknown_guest"})
 
 
+@pytest.mark.usefixtures("no_archives")
 def test_a_revert_in_the_backup_ends_on_the_copy_that_was_started(site, server_id):
     migrate(site, server_id, HOST_2)
     site.misbehave(change_ms=2000, remove_ms=60_000)
@@ -109,6 +111,7 @@ def test_a_server_follows_the_guest_that_a_drain_moved(site, server_id):
 
 
 @pytest.mark.parametrize("is_in_the_backup", [True, False])
+@pytest.mark.usefixtures("no_archives")
 def test_the_copy_that_an_evacuation_left_is_stopped_and_kept(site, is_in_the_backup):
     backup = back_up(site)
     server_id = site.admin.boot(1, f"{site.name}:{HOST_1}", networks="auto")
@@ -123,6 +126,7 @@ def test_the_copy_that_an_evacuation_left_is_stopped_and_kept(site, is_in_the_ba
 
 
 @pytest.mark.parametrize("returns_late", [False, True])
+@pytest.mark.usefixtures("no_archives")
 def test_a_guest_that_was_deleted_under_a_fence_does_not_share_its_address(
     site, server_id, returns_late
 ):
@@ -143,6 +147,7 @@ def test_a_guest_that_was_deleted_under_a_fence_does_not_share_its_address(
     assert site.powers_of(server_id) == {HOST_1: "stopped"}
 
 
+@pytest.mark.usefixtures("no_archives")
 def test_a_guest_that_is_evacuated_after_a_restore_is_erased_when_its_host_returns(site, server_id):
     backup = back_up(site)
     do(site, server_id, "os-stop", status="SHUTOFF"), do(site, server_id, "os-start")
@@ -227,7 +232,7 @@ def test_a_fence_in_the_backup_does_not_give_up_the_new_end_of_a_move(site, serv
     assert site.host_of(server_id) == HOST_2
 
 
-@pytest.mark.usefixtures("no_keepsakes")
+@pytest.mark.usefixtures("no_archives")
 def test_a_fence_in_the_backup_frees_no_unknown_guest(site):
     site.change(HOST_1, fenced=True)
     backup = back_up(site)
@@ -259,7 +264,7 @@ def test_a_fence_in_the_backup_lets_no_affinity_group_part(site):
     assert site.run(site.hosts.evacuate(None, site.host(HOST_1))).moving == ()
 
 
-@pytest.mark.usefixtures("no_keepsakes")
+@pytest.mark.usefixtures("no_archives")
 def test_a_real_disk_that_grew_after_the_backup_stays_counted_and_shown(site):
     set_drivers(site, SOUND, SOUND, SOUND)
     server_id = site.admin.boot(1, f"{site.name}:{HOST_1}", imageRef=real_image(site))
@@ -293,6 +298,7 @@ def bring_back(site, host):
 
 
 @pytest.mark.parametrize("confirmed_by", ["timer", "tenant"])
+@pytest.mark.usefixtures("no_archives")
 def test_no_confirmation_erases_the_live_disk_on_an_unheard_host(site, server_id, confirmed_by):
     migrate(site, server_id, HOST_2)
     backup = back_up(site)
@@ -308,7 +314,6 @@ def test_no_confirmation_erases_the_live_disk_on_an_unheard_host(site, server_id
     else:
         site.configure(confirm_resize_after_s=5)
         site.world.run_for(40)
-        site.admin.show(server_id).expect(503)
         assert site.store.get(Server, server_id).status == "VERIFY_RESIZE"
     bring_back(site, HOST_1)
     assert (site.host_of(server_id), site.guests_of(server_id)[HOST_1]) == (HOST_1, live)
@@ -317,6 +322,7 @@ def test_no_confirmation_erases_the_live_disk_on_an_unheard_host(site, server_id
 
 @pytest.mark.parametrize("restores_again", [False, True])
 @pytest.mark.parametrize("is_fenced", [False, True])
+@pytest.mark.usefixtures("no_archives")
 def test_removing_a_copy_on_an_unheard_host_does_not_erase_a_newer_one(
     site, server_id, is_fenced, restores_again
 ):
@@ -336,6 +342,7 @@ def test_removing_a_copy_on_an_unheard_host_does_not_erase_a_newer_one(
     assert site.host_of(server_id) == HOST_1
 
 
+@pytest.mark.usefixtures("no_archives")
 def test_a_revert_after_a_restore_keeps_the_disk_on_an_unheard_host(site, server_id):
     migrate(site, server_id, HOST_2)
     backup = back_up(site)
@@ -351,6 +358,7 @@ def test_a_revert_after_a_restore_keeps_the_disk_on_an_unheard_host(site, server
 
 
 @pytest.mark.parametrize("goes_back_by", ["restore", "old fence", "rollback"])
+@pytest.mark.usefixtures("no_archives")
 def test_a_host_that_may_have_forgotten_guests_is_removed_only_once_it_is_fenced(
     site, goes_back_by
 ):
@@ -363,6 +371,8 @@ def test_a_host_that_may_have_forgotten_guests_is_removed_only_once_it_is_fenced
     if goes_back_by == "rollback":
         site.agent.kill()
         power_cycle(site, lambda node: node.drive.restore(images[node]))
+        site.agent.start()
+        site.world.run_for(10)
     else:
         restore(site, backup)
 
@@ -386,6 +396,7 @@ def test_a_server_is_followed_to_a_host_that_was_removed_and_added_again(site, s
     assert (site.host_of(server_id), site.powers_of(server_id)) == (HOST_1, {HOST_1: "running"})
 
 
+@pytest.mark.usefixtures("no_archives")
 def test_a_step_that_built_nothing_does_not_disown_the_only_disk(site, server_id):
     backup = back_up(site)
     migrate(site, server_id, HOST_2), do(site, server_id, "confirmResize")
@@ -398,6 +409,7 @@ def test_a_step_that_built_nothing_does_not_disown_the_only_disk(site, server_id
     site.assert_books_balance()
 
 
+@pytest.mark.usefixtures("no_archives")
 def test_a_disk_that_0_5_0_evacuated_after_a_restore_is_not_followed(site, server_id, monkeypatch):
     backup = back_up(site)
     for _ in range(3):

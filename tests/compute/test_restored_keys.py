@@ -62,7 +62,7 @@ def test_the_key_of_a_fenced_hosts_server_makes_no_second_one(
     assert again.status == 503 or again.id == first
 
 
-def test_a_key_that_only_a_fenced_host_has_goes_to_no_other_site(fleet):
+def test_the_key_of_a_fenced_hosts_server_goes_to_no_other_site(fleet):
     site, tenant = Site(fleet, "site-002"), fleet.tenant.at("site-001")
     fill(fleet, "site-001")
     spare = fill(fleet, "site-003")
@@ -73,12 +73,12 @@ def test_a_key_that_only_a_fenced_host_has_goes_to_no_other_site(fleet):
     fence(site, host)
     delete(site, spare[0])
     for _ in range(3):
-        tenant.launch(1, key="a").expect(503)
+        assert tenant.launch(1, key="a").expect(202).id == first
     for number in range(8):
         tenant.launch(1, key=f"new-{number}").expect(202)
 
 
-def test_no_key_counts_as_new_while_a_fenced_host_is_unheard(make_site):
+def test_no_key_counts_as_new_while_a_host_that_may_have_the_newest_archive_is_awaited(make_site):
     site = make_site()
     rack = add_rack(site.fleet, site.name, 3)
     backup = back_up(site)
@@ -89,19 +89,14 @@ def test_no_key_counts_as_new_while_a_fenced_host_is_unheard(make_site):
     for host in rack:
         host.power_off()
     go_back(site, backup)
-    for host in rack:
+    for host in rack[::2]:
         site.change(host.name, fenced=True)
-    site.admin.launch(1, site.name).expect(202)
     site.admin.launch(1, site.name, key="b").expect(503)
     site.admin.post(f"{COMPUTE}/os-aggregates", {"aggregate": {"name": "a"}}).expect(503)
     rack[1].start()
     site.world.run_for(10)
     site.admin.post(f"{COMPUTE}/os-aggregates", {"aggregate": {"name": "a"}}).expect(200)
     assert launch().expect(202).id == first
-    site.admin.launch(1, site.name, key="b").expect(503)
-    rack[0].start()
-    site.run(site.hosts.remove(None, site.host(rack[2].name)))
-    site.world.run_for(10)
     site.admin.launch(1, site.name, key="b").expect(202)
 
 
@@ -129,6 +124,7 @@ def test_hosts_that_were_down_at_a_launch_are_given_its_key_when_they_return(mak
     host.power_off()
     go_back(site, backup)
     site.change(host.name, fenced=True)
+    site.world.run_for(5)
     assert launch().expect(202).id == first
 
 
@@ -147,12 +143,11 @@ def test_hosts_that_are_joining_a_restored_site_hold_no_launch_up(site, monkeypa
     site.world.run_for(30)
 
 
-def test_the_doctor_names_an_empty_fenced_host_for_as_long_as_it_holds_keys_up(site):
+def test_the_doctor_names_an_empty_fenced_host_for_as_long_as_it_is_unheard(site):
     backup = back_up(site)
     site.switch_off(HOST_1)
     go_back(site, backup)
     fence(site, HOST_1)
-    site.tenant.launch(1, site.name, key="a").expect(503)
     (finding,) = site.findings()
     assert (finding.kind, finding.subject) == ("fenced", HOST_1) and "remove" in finding.message
     site.run(site.hosts.remove(None, site.host(HOST_1)))

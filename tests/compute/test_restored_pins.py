@@ -34,7 +34,7 @@ def members_of(client, group):
 
 @pytest.mark.parametrize("region_too", [False, True])
 @pytest.mark.parametrize(("old", "new"), [("site-002", "site-004"), ("site-004", "site-002")])
-@pytest.mark.usefixtures("no_deletes_kept")
+@pytest.mark.usefixtures("no_archives")
 def test_a_restored_site_does_not_split_a_group_that_has_moved(make_fleet, old, new, region_too):
     fleet = make_fleet(sites=4)
     group, tenant = new_group(fleet.tenant, "affinity"), fleet.tenant.at(old)

@@ -84,7 +84,7 @@ def test_a_silent_host_hides_no_server_that_runs_on_another(site):
     site.tenant.show(second).expect(503)
     site.change(host, fenced=True)
     site.tenant.show(first).expect(200)
-    site.tenant.show(second).expect(503)
+    site.tenant.show(second).expect(200)
 
 
 def test_a_fence_in_the_backup_does_not_make_its_row_current(site):
@@ -123,7 +123,7 @@ def test_no_worker_repeats_an_answer_from_before_its_site_learned_of_a_loss(make
 
 
 @pytest.mark.parametrize("fate", ["returns", "given up"])
-def test_a_fence_does_not_say_that_its_host_knew_nothing(make_site, fate):
+def test_a_fenced_hosts_servers_have_their_latest_records(make_site, fate):
     site = make_site(hosts=3, workers=1)
     old, moved = boot(site), site.admin.boot(1, f"{site.name}:{HOST_2}")
     backup = back_up(site)
@@ -137,8 +137,7 @@ def test_a_fence_does_not_say_that_its_host_knew_nothing(make_site, fate):
     go_back_without(site, backup, HOST_1)
     fence(site, HOST_1)
     for each in ids:
-        assert {site.admin.show(each).status for _ in range(10)} == {503}
-        site.admin.put(path_of(each), {"server": {"name": "blind"}}).expect(503)
+        assert {site.admin.show(each).expect(200).server["name"] for _ in range(10)} == {"later"}
     delete(site, site.admin.boot(1, site.name))
 
     if fate == "returns":
@@ -147,8 +146,7 @@ def test_a_fence_does_not_say_that_its_host_knew_nothing(make_site, fate):
         assert {site.admin.show(each).expect(200).server["name"] for each in ids} == {"later"}
     else:
         do(site, old, "evacuate", {})
-        site.run(site.hosts.remove(None, site.host(HOST_1)))
-        assert [site.admin.show(each).status for each in ids] == [200, 200, 404]
+        assert [site.host_of(each) == HOST_1 for each in ids] == [False, True, True]
 
 
 def test_no_worker_shows_a_backups_row_under_a_fence_or_after_it(make_site):
@@ -159,9 +157,10 @@ def test_no_worker_shows_a_backups_row_under_a_fence_or_after_it(make_site):
 
     go_back_without(site, backup, host)
     site.world.run_for(40)
-    for is_fenced in True, False:
-        site.change(host, fenced=is_fenced)
-        assert {site.tenant.show(server_id).status for _ in range(30)} == {503}
+    site.change(host, fenced=True)
+    assert {site.tenant.show(server_id).expect(200).server["name"] for _ in range(30)} == {"later"}
+    site.change(host, fenced=False)
+    assert {site.tenant.show(server_id).status for _ in range(30)} == {503}
 
 
 def test_a_read_just_after_a_power_cut_waits_for_the_hosts(site):
@@ -185,32 +184,3 @@ def test_a_read_just_after_a_restore_waits_for_the_host(site):
     restore(site, backup)
     site.world.after(2, site.agent.start)
     assert site.tenant.show(server_id).expect(200).server["name"] == "later"
-
-
-@pytest.mark.parametrize("fate", ["returns", "given up"])
-def test_no_listing_gives_a_fenced_hosts_old_row_as_current(make_site, fate):
-    def statuses(path="/servers/detail"):
-        site.world.run_for(10)
-        replies = (site.admin.at(name).get(COMPUTE + path).expect(200) for name in site.fleet.sites)
-        first, *others = ({r["id"]: r.get("status") for r in e.json["servers"]} for e in replies)
-        assert others == [first]
-        return [first[each] for each in (old, moved, other)]
-
-    site = make_site(sites=2, hosts=3, workers=1)
-    old, moved, other = boot(site), *(site.admin.boot(1, f"{site.name}:{HOST_2}") for _ in "ab")
-    backup = back_up(site)
-    migrate(site, moved, HOST_1)
-    do(site, moved, "confirmResize")
-    go_back_without(site, backup, HOST_1)
-    fence(site, HOST_1)
-    assert statuses() == ["UNKNOWN", "UNKNOWN", "ACTIVE"]
-    assert statuses("/servers") == ["UNKNOWN", "UNKNOWN", None]
-    site.admin.get(f"{COMPUTE}/servers?complete=true").expect(503)
-
-    if fate == "returns":
-        site.switch_on(HOST_1)
-    else:
-        do(site, old, "evacuate", {})
-        site.run(site.hosts.remove(None, site.host(HOST_1)))
-    assert "UNKNOWN" not in statuses()
-    site.admin.get(f"{COMPUTE}/servers?complete=true").expect(200)

@@ -5,10 +5,8 @@ import pytest
 from simulation.fleet.client import COMPUTE
 from simulation.fleet.racks import add_rack, modelled_bmcs
 from skerry.compute.fencing import bmcs
-from skerry.compute.restores import admin_changes
 from skerry.compute.site.settings import settings_of
-from skerry.mapper import replace
-from skerry.models.fencing import Bmc
+from skerry.runtime.errors import Unavailable
 from tests.compute.sites import HOST_1, HOST_2
 from tests.compute.test_adoption import go_back
 from tests.compute.test_fencing import HA, boot_on
@@ -43,15 +41,17 @@ def test_a_restore_keeps_a_sites_settings(site):
     assert site.host(HOST_1).capacity == capacity and site.findings() == []
 
 
-def test_a_setting_that_is_given_after_the_restore_outranks_only_its_own_note(site):
+def test_a_restored_site_takes_no_setting_that_a_replay_would_drop(site):
     backup = back_up(site)
     site.configure(cpu_ratio=4.0, ram_ratio=1.5)
     site.world.run_for(2)
     site.agent.kill()
     restore(site, backup)
-    site.configure(cpu_ratio=2.0)
+    with pytest.raises(Unavailable, match="Nothing was done"):
+        site.configure(cpu_ratio=2.0)
     site.agent.start()
     site.world.run_for(10)
+    site.configure(cpu_ratio=2.0)
     after = settings_of(site.store, site.name)
     assert (after.cpu_ratio, after.ram_ratio) == (2, 1.5)
 
@@ -71,8 +71,10 @@ def test_a_fence_that_comes_back_is_no_proof_that_its_host_is_off(site, rack):
     rack[0].power_off()
     site.change(rack[0].name, fenced=True)
     go_back_soon(site, backup)
-    assert site.host(rack[0].name).fenced
     site.tenant.launch(1, site.name).expect(503)
+    rack[0].start()
+    site.world.run_for(10)
+    assert site.host(rack[0].name).fenced
 
 
 @pytest.mark.parametrize("change", ["forgotten", "new password", "first"])
@@ -91,25 +93,6 @@ def test_a_restored_site_uses_a_bmc_as_it_was_last_told_to(site, rack, change):
     host.set_cut(True)
     site.world.run_for(100)
     assert host.is_on == (change == "forgotten")
-
-
-@pytest.mark.parametrize("spoilt", ["options", "sealed_order"])
-def test_a_note_that_was_altered_gives_no_bmc_the_password(site, rack, monkeypatch, spoilt):
-    def redo(tx, name, change, aggregate, real=admin_changes.redo):
-        altered = {
-            "options": change.bmc.options | {"ip": rack[1].bmc_ip},
-            "sealed_order": dict.fromkeys(change.bmc.sealed_order, b"x" * 80),
-        }
-        assert not change.bmc.sealed_password
-        bmc = replace(change.bmc, **{spoilt: altered[spoilt]})
-        real(tx, name, replace(change, bmc=bmc), aggregate)
-
-    backup = back_up(site)
-    rack[0].set_bmc()
-    monkeypatch.setattr(admin_changes, "redo", redo)
-    go_back_soon(site, backup)
-    assert site.host(rack[0].name).bmc_state == "unfit"
-    assert not site.store.get(Bmc, rack[0].name).sealed_password
 
 
 @pytest.mark.parametrize("path", ["os-aggregates", "os-services", "os-hypervisors"])

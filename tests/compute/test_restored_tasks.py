@@ -162,7 +162,7 @@ def test_a_server_that_was_deleted_since_stays_gone(story, task):
 
 
 @pytest.mark.parametrize("task", TASKS)
-@pytest.mark.usefixtures("no_deletes_kept")
+@pytest.mark.usefixtures("no_archives")
 def test_a_server_that_was_deleted_since_gets_no_guest(story, task):
     restore(story.site, back_up_and_delete(story, task))
     for _ in range(60):
@@ -177,7 +177,7 @@ def test_a_server_that_was_deleted_since_gets_no_guest(story, task):
 
 
 @pytest.mark.parametrize("task", TASKS)
-@pytest.mark.usefixtures("no_deletes_kept")
+@pytest.mark.usefixtures("no_archives")
 def test_a_server_that_was_deleted_since_gets_none_of_the_room_that_was_sold(story, task):
     site, backup = story.site, back_up_during(story, task)
     story.delete()
@@ -215,7 +215,7 @@ def test_a_task_that_has_ended_since_leaves_its_guest_running_and_counted(story,
 
 
 @pytest.mark.parametrize("task", ["build", "evacuate", "migrate, arriving", "migrate, reverting"])
-@pytest.mark.usefixtures("no_deletes_kept")
+@pytest.mark.usefixtures("no_archives")
 def test_fencing_a_host_that_was_never_heard_boots_the_server_on_no_other(story, task):
     site, backup = story.site, back_up_and_delete(story, task)
     hosts = site.hypervisor.hosts
@@ -250,6 +250,7 @@ def test_a_resize_that_has_failed_since_does_not_grow_its_guest(story, before):
     site.assert_books_balance()
 
 
+@pytest.mark.usefixtures("no_archives")
 def test_a_shrink_that_was_confirmed_since_is_reverted_only_within_the_limit(story):
     story.play([SHRINK, Story.settle])
     backup = story.back_up()
@@ -276,8 +277,8 @@ def test_a_guest_that_has_shrunk_since_cannot_be_rebooted_to_its_former_size(
     story.play([SHRINK, CONFIRM])
     story.spend_elsewhere(4), story.spend_elsewhere(2)
 
-    for host in () if has_records else story.site.guests_of(story.id):
-        story.site.fleet.keepsakes[story.site.name].keep_only(host, ())
+    if not has_records:
+        story.site.lose_archive()
     restore(story.site, backup)
     for _ in range(40):
         # With its record, the server has the smaller flavor again, and reboots in that.
@@ -305,7 +306,7 @@ def test_a_last_copy_that_a_move_was_removing_is_either_removed_or_shown(story, 
 
 
 @pytest.mark.parametrize("ending", ["reboot", "delete"])
-@pytest.mark.usefixtures("no_keepsakes")
+@pytest.mark.usefixtures("no_archives")
 def test_a_guest_that_has_grown_since_is_charged_until_it_is_smaller(story, ending):
     site, far = story.site, story.tenant.at("site-002")
     story.settle()

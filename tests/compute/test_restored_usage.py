@@ -2,10 +2,10 @@
 
 import pytest
 
-from skerry.agent.deletes import DeleteLog
+from skerry.agent.archive import PREFIX
 from skerry.compute.agents import host_identity
-from skerry.compute.usage import lapses, meter, sums, upkeep
-from skerry.models.usage import EndedUse, UsedSpan
+from skerry.compute.usage import sums, upkeep
+from skerry.models.usage import UsedSpan
 from tests.compute.sites import HOST_1, HOST_2
 from tests.compute.test_adoption import go_back
 from tests.compute.test_recalled_deletes import boot, delete, fence
@@ -80,8 +80,8 @@ def test_a_mistaken_vouch_loses_no_usage(fleet):
     assert core_seconds(fleet.tenant) == pytest.approx(10, abs=0.5)
 
 
-@pytest.mark.parametrize("fate", ["returns", "too late", "removed", "new disk", "torn file"])
-def test_a_gap_is_named_until_every_host_has_told_all(site, monkeypatch, fate):
+@pytest.mark.parametrize("fate", ["returns", "removed", "new disk"])
+def test_a_gap_is_named_until_every_host_has_told_all(site, fate):
     earlier = between(0, now_ms(site.fleet))
     use(site)
     backup = back_up(site)
@@ -93,13 +93,8 @@ def test_a_gap_is_named_until_every_host_has_told_all(site, monkeypatch, fate):
     fence(site, HOST_1)
     assert b"may lack usage at site-001" in report(site.admin).expect(503).body
 
-    if fate == "too late":
-        monkeypatch.setattr(lapses, "OPEN_FOR_MS", 0)
-        at_leader(site, lapses.close_old)
-    elif fate == "new disk":
+    if fate == "new disk":
         at_leader(site, lambda h: h.write_now(lambda tx: host_identity.accept_disk(tx, HOST_1)))
-    elif fate == "torn file":
-        monkeypatch.setattr(DeleteLog, "_read", lambda _: [[None]])
     if fate == "removed":
         site.run(site.hosts.remove(None, site.host(HOST_1)))
     else:
@@ -115,15 +110,11 @@ def test_a_gap_is_named_until_every_host_has_told_all(site, monkeypatch, fate):
     assert known["freshness"]["unavailable_sites"] == [known["usage_gaps"][0]["site"]]
     for query in earlier, between(now_ms(site.fleet) - 5000, now_ms(site.fleet)):
         report(site.admin, query).expect(200)
-    assert fate != "too late" or not rows(site.fleet, EndedUse)
 
 
 @pytest.mark.parametrize("is_in_the_backup", [True, False])
 @pytest.mark.parametrize("is_deleted", [True, False])
-def test_more_resizes_than_a_host_keeps_are_a_gap(
-    make_site, monkeypatch, is_in_the_backup, is_deleted
-):
-    monkeypatch.setattr(meter, "SPANS_KEPT", 2)
+def test_every_resize_since_the_backup_is_billed(make_site, is_in_the_backup, is_deleted):
     backup = back_up(site := make_site())
     server_id = boot(site)
     backup = back_up(site) if is_in_the_backup else backup
@@ -132,8 +123,9 @@ def test_more_resizes_than_a_host_keeps_are_a_gap(
         do(site, server_id, "confirmResize")
     if is_deleted:
         delete(site, server_id)
+    total = core_seconds(site.admin, so_far := between(0, now_ms(site.fleet)))
     go_back(site, backup)
-    assert b"may lack usage" in report(site.admin).expect(503).body
+    assert core_seconds(site.admin, so_far) == pytest.approx(total, abs=0.1)
 
 
 @pytest.mark.parametrize("since", ["runs", "stopped", "resized", "moved", "deleted"])
@@ -152,6 +144,7 @@ def test_a_server_that_was_still_booting_in_the_backup_counts_from_its_boot(site
         migrate(site, server_id, HOST_2)
     elif since == "deleted":
         delete(site, server_id)
+    site.world.run_for(2)  # For the agent's last report to be archived.
     so_far = between(0, now_ms(site.fleet))
     total = core_seconds(site.admin, so_far)
     go_back(site, backup)
@@ -203,22 +196,17 @@ def test_a_late_host_mends_the_bill_whatever_became_of_its_server(make_site, bef
     total = core_seconds(site.admin, so_far)
 
     site.switch_off(HOST_1)
-    with pytest.MonkeyPatch.context() as only_host_1_knows:
-        only_host_1_knows.setattr(DeleteLog, "after", lambda *_: ())
-        go_back(site, backup)
-        fence(site, HOST_1)
-        if "evacuate" in steps:
-            do(site, server_id, "evacuate", {})
-        if "resize" in steps:
-            resize(site, server_id, "c2")
-        if "delete" in steps:
-            delete(site, server_id)
+    go_back(site, backup)
+    fence(site, HOST_1)
+    if "evacuate" in steps and before != "deleted":
+        do(site, server_id, "evacuate", {})
+    if "resize" in steps and before != "deleted":
+        resize(site, server_id, "c2")
+    if "delete" in steps and before != "deleted":
+        delete(site, server_id)
     site.switch_on(HOST_1)
     site.world.run_for(10)
-    if before == "deleted" and "delete" not in steps:
-        assert b"may lack usage" in report(site.admin, so_far).expect(503).body
-    else:
-        assert core_seconds(site.admin, so_far) == pytest.approx(total, abs=1)
+    assert core_seconds(site.admin, so_far) == pytest.approx(total, abs=1)
 
 
 def test_a_host_brings_no_usage_from_its_former_site(make_site):
@@ -227,7 +215,8 @@ def test_a_host_brings_no_usage_from_its_former_site(make_site):
     for _ in range(20):
         live(site.admin, 1, site=former)
     total = core_seconds(site.admin)
-    site.fleet.keepsakes[site.name] = site.fleet.keepsakes[former]
+    theirs = site.fleet.agent(former).drive.files
+    site.agent.drive.files |= {name: theirs[name][:] for name in theirs if name.startswith(PREFIX)}
     go_back(site, backup)
     assert core_seconds(site.admin) == pytest.approx(total, abs=0.1)
 

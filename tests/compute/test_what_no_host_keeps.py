@@ -4,7 +4,6 @@ import pytest
 
 from simulation.fleet.client import COMPUTE
 from simulation.fleet.racks import RackHost
-from skerry.agent.deletes import DeleteLog
 from skerry.agent.fake import Faults
 from skerry.compute.servers.history import MAX_ACTIONS, NOT_DONE
 from skerry.models.servers import History
@@ -55,22 +54,6 @@ def test_a_restore_keeps_the_edits_that_a_down_host_missed(
         agent.start()
         site.world.run_for(10)
     assert [site.admin.show(each).server["name"] for each in (old, new)] == ["later"] * 2
-
-
-def test_hosts_keep_no_large_record_of_a_deleted_server(site, monkeypatch):
-    def add(log, notes, real=DeleteLog.add):
-        sizes.extend(len(each.port) for each in notes)
-        real(log, notes)
-
-    sizes = []
-    monkeypatch.setattr(DeleteLog, "add", add)
-    for lives_s in (0, 5):
-        server_id = boot(site)
-        site.admin.put(f"{COMPUTE}/servers/{server_id}/metadata", {"metadata": LARGE}).expect(200)
-        site.world.run_for(lives_s)
-        delete(site, server_id)
-    site.world.run_for(5)
-    assert max(sizes) < 2000
 
 
 def actions_of(site, server_id):

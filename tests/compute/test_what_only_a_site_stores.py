@@ -111,7 +111,6 @@ def test_a_name_that_passed_to_another_aggregate_waits_for_no_earlier_note(site)
     before = state_of(site)
     restore(site, backup)
     site.world.run_for(20)
-    assert site.host(other.name).reconciled_restore
     site.agent.start()
     site.world.run_for(15)
     assert state_of(site) == before

@@ -16,7 +16,7 @@ from tests.compute.test_restore import back_up, restore
 
 
 @pytest.mark.parametrize("workers", [0, 2])
-@pytest.mark.usefixtures("no_deletes_kept")
+@pytest.mark.usefixtures("no_archives")
 def test_a_server_that_a_restore_brings_back_is_listed_where_it_was_seen_gone(make_fleet, workers):
     fleet = make_fleet(workers=workers)
     site, tenant = SimpleNamespace(fleet=fleet, name="site-003"), fleet.tenant.at("site-001/node-2")

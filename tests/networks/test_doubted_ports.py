@@ -63,7 +63,7 @@ def test_one_that_has_come_is_missing_from_no_list(fleet, neutron, network):
     assert_has_it(fleet, neutron, "", port)
 
 
-@pytest.mark.usefixtures("no_deletes_kept")
+@pytest.mark.usefixtures("no_archives")
 def test_a_deleted_one_whose_address_has_left_is_not_shown(fleet, neutron, network):
     """Nor is its floating address, which would lead to another port's address."""
     neutron.router(network)

@@ -4,7 +4,6 @@ from unittest.mock import patch
 
 import pytest
 
-from skerry.agent.deletes import DeleteLog
 from skerry.api.network import whereabouts
 from skerry.models.ports import PortRow, Trail
 from skerry.networks import copier, departures, moves
@@ -71,8 +70,7 @@ def test_sites_that_go_back_with_the_region_keep_it_once(
         lose_every_deposit(regions)
     fleet.world.run_for(20)
     assert_has_it(fleet, neutron, "" if is_free else server_id, port)
-    nobody_knows_of_the_move = is_free and len(restored) == 2
-    assert_is_at(fleet, neutron, network, port, [FIRST if nobody_knows_of_the_move else NEXT])
+    assert_is_at(fleet, neutron, network, port, [NEXT])
 
 
 def test_a_second_move_that_only_the_directory_heard_of_is_made_again(
@@ -116,7 +114,7 @@ def test_a_deletion_that_no_machine_remembers_leaves_it_whole(fleet, neutron, ne
 
 @pytest.mark.parametrize("restored", [FIRST, NEXT])
 @pytest.mark.parametrize("has_returned", [False, True])
-@pytest.mark.usefixtures("no_deletes_kept")
+@pytest.mark.usefixtures("no_archives")
 def test_a_deletion_past_those_kept_counts_unless_it_looks_like_a_port_that_never_moved(
     fleet, neutron, network, monkeypatch, restored, has_returned
 ):
@@ -136,7 +134,7 @@ def test_a_deletion_past_those_kept_counts_unless_it_looks_like_a_port_that_neve
     assert_is_at(fleet, neutron, network, ports[0], [FIRST] * (has_returned and restored == FIRST))
 
 
-@pytest.mark.usefixtures("no_deletes_kept")
+@pytest.mark.usefixtures("no_archives")
 def test_a_deletion_that_no_site_and_no_trustee_has_leaves_it_whole(
     fleet, neutron, network, lose_every_deposit
 ):
@@ -210,18 +208,12 @@ def test_a_port_that_has_come_back_keeps_its_last_edit(
     assert neutron.get("port", port).expect(200).json["port"]["name"] == edited_at
 
 
-def test_no_old_note_revives_a_port_that_was_deleted_at_another_site(
-    fleet, neutron, network, monkeypatch
-):
-    def only_its_notes(log, revision, after=DeleteLog.after):
-        return [[n for n in batch if n.server_id == port["id"]] for batch in after(log, revision)]
-
+def test_no_restore_revives_a_port_that_was_deleted_at_another_site(fleet, neutron, network):
     fleet.tenant.boot(site=NEXT, **on(neutron.port(network)))
     backup, port = back_up(site := Site(fleet, FIRST)), neutron.port(network)
     neutron.destroy(fleet.tenant.boot(site=NEXT, **on(port)))
     neutron.delete("port", port).expect(204)
     neutron.delete("port", make(neutron, network, FIRST, address_of(port))).expect(204)
-    monkeypatch.setattr(DeleteLog, "after", only_its_notes)
     go_back_with_late_hosts(site, backup)
     neutron.get("port", port).expect(404)
     assert not site.store.row(PortRow, port["id"])

@@ -4,7 +4,6 @@ import random
 
 import pytest
 
-from skerry.agent.deletes import DeleteLog
 from tests.compute.sites import Site
 from tests.compute.test_adoption import go_back
 from tests.compute.test_restore import back_up
@@ -56,11 +55,6 @@ def test_a_restore_undoes_no_change_to_a_port_or_floating_ip(site, neutron, monk
             ]
         )()
 
-    def in_any_order(log, revision, after=DeleteLog.after):
-        notes = [note for batch in after(log, revision) for note in batch]
-        return [chance.sample(notes, len(notes))]
-
-    monkeypatch.setattr(DeleteLog, "after", in_any_order)
     backups = []
     for _ in range(3):
         for count in range(30):
@@ -72,7 +66,7 @@ def test_a_restore_undoes_no_change_to_a_port_or_floating_ip(site, neutron, monk
         assert any(before) and everything(neutron) == before
 
 
-@pytest.mark.usefixtures("no_deletes_kept")
+@pytest.mark.usefixtures("no_archives")
 @pytest.mark.parametrize("next_at", [FAR, NEAR])
 @pytest.mark.parametrize("older", [0, 1])
 def test_the_quota_of_a_lost_port_is_free_again_exactly_once(site, neutron, older, next_at):
@@ -86,7 +80,7 @@ def test_the_quota_of_a_lost_port_is_free_again_exactly_once(site, neutron, olde
     assert fill(neutron, FAR) == fill(neutron, NEAR) == 0
 
 
-@pytest.mark.usefixtures("no_deletes_kept")
+@pytest.mark.usefixtures("no_archives")
 def test_a_lost_port_is_gone_for_every_call_and_its_address_gets_one_new_holder(site, neutron):
     flat, backup = neutron.named("network", FAR), back_up(site)
     lost = neutron.port(flat)
@@ -98,7 +92,7 @@ def test_a_lost_port_is_gone_for_every_call_and_its_address_gets_one_new_holder(
     neutron.post("port", network_id=flat["id"], fixed_ips=fixed_ips).expect(409)
 
 
-@pytest.mark.usefixtures("no_deletes_kept")
+@pytest.mark.usefixtures("no_archives")
 @pytest.mark.parametrize("limit", [4, 9])
 def test_ports_that_a_restore_brings_back_count_at_every_site(site, neutron, limit):
     neutron.set_limits(port=limit).expect(200)

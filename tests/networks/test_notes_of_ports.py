@@ -1,17 +1,9 @@
-"""The notes that hosts keep of free ports, when hosts are away or come back in any order."""
-
-import shutil
-from random import Random
+"""Free ports in a restore, when hosts are away or come back in any order."""
 
 import pytest
 
 from simulation.fleet.racks import RackHost, add_rack
-from skerry.agent import deletes
-from skerry.compute.agents.feed import Feed
-from skerry.compute.agents.protocol import Deleted
-from skerry.models.deletions import GonePort
 from skerry.models.hosts import Host
-from skerry.runtime import batches
 from tests.compute.sites import Site
 from tests.compute.test_adoption import go_back
 from tests.compute.test_restore import back_up, restore
@@ -30,21 +22,12 @@ def flat(neutron):
     return neutron.named("network", FAR)
 
 
-def test_notes_that_have_piled_up_come_in_batches(site, neutron, flat, monkeypatch):
-    def measured(feed, session, real=Feed._keepsakes_for):
-        taken = real(feed, session)
-        sizes.append(sum(len(each.deleted.port) for each in taken if each.deleted))
-        return taken
-
-    backup, sizes = back_up(site), []
+def test_ports_that_were_made_with_no_agent_are_archived_when_it_returns(site, neutron, flat):
+    backup = back_up(site)
     site.agent.kill()
     ports = [neutron.port(flat, description="x" * 255) for _ in range(30)]
-    with monkeypatch.context() as small:
-        small.setattr(batches, "BATCH_BYTES", 2000)
-        small.setattr(Feed, "_keepsakes_for", measured)
-        site.agent.start()
-        site.world.run_for(5)
-    assert 0 < max(sizes) < 3000
+    site.agent.start()
+    site.world.run_for(5)
     go_back(site, backup)
     assert {each["id"] for each in neutron.listed("port")} == {each["id"] for each in ports}
 
@@ -64,8 +47,6 @@ def test_a_delete_that_is_done_again_undoes_no_later_change_to_its_port(
     backup = back_up(site)
     neutron.destroy(first)
     rack.agent.kill()
-    log = rack._keepsakes.deletes
-    log._unsaved = [note for note in log._unsaved if not note.port]
     site.world.run_for(40)
     neutron.put("port", port, name="later").expect(200)
     holder = site.tenant.boot(1, FAR, **on(port)) if is_used_again else ""
@@ -98,7 +79,6 @@ def test_a_new_leader_hands_out_the_notes_that_the_last_one_owed(
     for machine in (*dead, site.agent):
         machine.start()
     site.world.run_for(30)
-    assert not site.store.query(GonePort).all()
     go_back(site, backup)
     assert sorted(each["name"] for each in neutron.listed("port")) == ["edited", "new"]
 
@@ -123,13 +103,12 @@ def test_no_address_is_given_out_while_only_fenced_hosts_may_know_of_a_port(
     spare.start()
     site.world.run_for(40)
     for host in site.store.query(Host).keep(lambda host: host.name != spare.name).all():
-        site.change(host.name, fenced=True)
+        site.change(host.name, fenced=True, gives_up_disks=False)
     neutron.post("port", network_id=network["id"], fixed_ips=port["fixed_ips"]).expect(503)
     neutron.post("port", network_id=network["id"]).expect(503)
     site.tenant.launch(1, FAR, **on(network)).expect(503)
-    site.tenant.launch(1, FAR, networks="none").expect(202)
+    site.tenant.launch(1, FAR, networks="none").expect(503)
     if not is_flat:
-        neutron.delete("port", neutron.listed("port")[0])
         neutron.delete("network", network).expect(503)
     site.agent.start()
     keepers[0].start()
@@ -169,6 +148,7 @@ def test_a_removed_host_that_returns_brings_no_deleted_port_back(site, neutron, 
     other.agent.kill()
     go_back(site, backup)
     site.change(other.name, fenced=True)
+    site.world.run_for(5)
     site.run(site.hosts.remove(None, site.host(other.name)))
     neutron.delete("port", port).expect(204)
     site.world.run_for(30)
@@ -176,48 +156,3 @@ def test_a_removed_host_that_returns_brings_no_deleted_port_back(site, neutron, 
     site.world.run_for(30)
     assert site.host(other.name).up
     neutron.get("port", port).expect(404)
-
-
-def test_edits_of_one_port_take_bounded_room_on_a_host(tmp_path, monkeypatch):
-    monkeypatch.setattr(deletes, "FILE_BYTES", 64_000)
-    log = deletes.DeleteLog(tmp_path / "deletes")
-    for revision in range(100):
-        log.add([Deleted("port", revision, port=bytes(50_000))])
-    assert sum(path.stat().st_size for path in tmp_path.iterdir()) < 50 * deletes.FILE_BYTES
-
-
-@pytest.mark.parametrize("seed", range(3))
-def test_tidying_loses_nothing_at_a_crash_or_on_a_full_disk(tmp_path, monkeypatch, seed):
-    def refuse(*_):
-        raise OSError("No space left on device")
-
-    monkeypatch.setattr(deletes, "FILE_BYTES", 20_000)
-    monkeypatch.setattr(deletes, "BYTES_A_DELETE", 1)
-    monkeypatch.setattr(deletes, "TIDY_BYTES", 0)
-    (folder := tmp_path / "0").mkdir()
-    random, log, needed, lacks_to, drafts = Random(seed), deletes.DeleteLog(folder / "d"), {}, 0, 0
-    for revision in range(1, 900):
-        risk = 0.03 if revision < 600 else 0  # Each fault starts the tidying afresh.
-        port = random.choice([b"", b"deleted", *[bytes(1500)] * 4])
-        note = Deleted(f"id-{random.randrange(8)}", revision, port=port)
-        needed[note.server_id if len(port) == 1500 else revision] = note
-        if port == b"deleted":
-            needed.pop(note.server_id, None)
-        if revision % 150 == 0:
-            with log.paths[1].open("ab") as file:
-                file.write(b'["torn')
-            lacks_to = revision
-        with monkeypatch.context() as full:
-            full.setattr("os.fsync", refuse if random.random() < 7 * risk else lambda _: None)
-            if random.random() < risk:
-                full.setattr(deletes, "private_opener", refuse)
-            log.add([note])
-        log.add([])
-        drafts += (folder / "d.new").exists()
-        if random.random() < risk:
-            folder = shutil.copytree(folder, tmp_path / str(revision))
-            log = deletes.DeleteLog(folder / "d")
-        reader = deletes.DeleteLog(folder / "d")
-        assert {each for batch in reader.after(0) for each in batch} >= set(needed.values())
-        assert reader.lacks_to == lacks_to
-    assert drafts and log.paths[1].stat().st_size < 200_000

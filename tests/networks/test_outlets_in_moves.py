@@ -10,7 +10,7 @@ from tests.compute.test_filters import told
 from tests.compute.test_real_hosts import SOUND, set_drivers
 from tests.compute.test_restore import back_up
 from tests.networks.test_floating_on_real_hosts import boot
-from tests.networks.test_outlets import launch, leave_free, outside_of
+from tests.networks.test_outlets import leave_free, outside_of
 from tests.networks.test_outlets import network as network
 
 
@@ -39,8 +39,7 @@ def test_a_guest_that_leaves_its_host_goes_to_one_that_has_a_way_out(site, neutr
     assert site.host_of(leaving) == target
 
 
-def test_a_restored_site_that_gives_out_no_address_lets_its_dead_hosts_be_emptied(site, network):
-    """It gives them out again once those are removed, and only an empty host can be."""
+def test_a_restored_site_lets_its_dead_hosts_be_emptied(site, network):
     server_id = boot(site, network)
     source, rack = site.host_of(server_id), add_rack(site.fleet, site.name, 2)
     backup = back_up(site)
@@ -51,7 +50,6 @@ def test_a_restored_site_that_gives_out_no_address_lets_its_dead_hosts_be_emptie
     for name in source, *(host.name for host in rack):
         site.change(name, fenced=True)
     site.world.run_for(20)
-    launch(site, network).expect(503)
     site.admin.act(server_id, "evacuate", {}).expect(200)
     site.world.run_for(30)
     assert site.host_of(server_id) != source

@@ -43,7 +43,7 @@ def test_a_restore_keeps_a_servers_edits_whatever_became_of_its_plan(
     restore(site, backup)
     site.world.run_for(25)
     for host in site.hypervisor.hosts if is_fenced else ():
-        site.change(host.name, fenced=True)
+        site.change(host.name, fenced=True, gives_up_disks=False)
     site.world.run_for(10)
     site.agent.start()
     site.world.run_for(30)

@@ -1,5 +1,7 @@
 """A restored site takes its routers' addresses back as it hears each host."""
 
+import pytest
+
 from tests.compute.test_adoption import go_back
 from tests.compute.test_filters import told
 from tests.compute.test_restore import back_up
@@ -8,6 +10,7 @@ from tests.networks.test_floating_on_real_hosts import fleet as fleet
 from tests.networks.test_floating_on_real_hosts import site as site
 
 
+@pytest.mark.usefixtures("no_archives")
 def test_a_restored_site_gives_out_no_outlet_before_its_host_polls_for_filters(site, neutron):
     site.configure(network="192.0.2.0/29")
     server_id, backup = boot(site, network := neutron.network()), back_up(site)

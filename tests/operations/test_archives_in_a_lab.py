@@ -7,7 +7,6 @@ from urllib.request import Request, urlopen
 
 import pytest
 
-from skerry.agent import keepsakes
 from skerry.lab.catalog import IMAGES
 from skerry.lab.client import MICROVERSION, SERVERS
 from tests.lab.waiting import eventually
@@ -23,9 +22,6 @@ def lose_everything_but_the_archives(desk):
     desk.lab.kill(*NODES, *agents)
     for name in NODES:
         shutil.rmtree(desk.folder.data_dir(name))
-    for name in agents:
-        for file in desk.folder.data_dir(name).glob(f"{keepsakes.FILE_NAME}*"):
-            file.unlink()
     desk.lab.start(*NODES, rebooted=True)
     desk.lab.start(*agents)
 

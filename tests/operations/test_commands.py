@@ -190,7 +190,8 @@ def test_a_site_restored_from_an_old_backup_keeps_the_guests_that_it_forgot(
     desk.run("rotate", "certificates", SITE)
     desk.lab.kill(agent := f"{SITE}/agent")
     if not has_record:
-        (desk.folder.data_dir(agent) / ".keepsakes").unlink()
+        for archive in desk.folder.data_dir(agent).glob(".seen/.archive-*"):
+            archive.unlink()
     desk.run("group", "restore", SITE, file, "--yes", "--discard-current")
     desk.lab.start(agent)
 

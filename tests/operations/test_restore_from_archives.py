@@ -1,16 +1,17 @@
-"""`skerry group restore SITE` with no file, on a simulated site whose hosts keep nothing else."""
+"""`skerry group restore SITE` with no file, on a simulated site."""
 
 import pytest
 
 from simulation.checks.archives import check_archives
 from simulation.fleet.client import COMPUTE
 from simulation.fleet.racks import add_rack
-from skerry.agent.keepsakes import Keepsakes
-from skerry.archive import offers
+from skerry.archive import hearing, offers
 from skerry.archive.files import MAGIC, pieces_in
+from skerry.archive.pieces import Opener
 from skerry.mapper import replace
 from skerry.node.care.orders import Restore
 from skerry.operator.install.inventory import Machine
+from skerry.operator.repair import backups
 from skerry.operator.repair.backups import restore_from_archives
 from skerry.runtime.errors import Conflict, Invalid, OutcomeUnknown, Unavailable
 from skerry.store.frames import FrameWriter
@@ -22,7 +23,6 @@ from tests.networks.neutron import Neutron
 
 @pytest.fixture
 def office(make_office, monkeypatch):
-    monkeypatch.setattr(Keepsakes, "keep", lambda *_: None)
     monkeypatch.setattr(offers, "READ_BYTES", 5000)
     return make_office(sites=3, hosts=1)
 
@@ -129,8 +129,7 @@ def test_a_second_restore_does_not_take_what_the_first_gave_up(office, site):
     assert [(each.kind, each.subject) for each in site.findings()] == [("unknown_guest", server_id)]
 
 
-def test_an_archive_that_claims_more_than_it_has_is_not_passed_over_in_silence(office, site):
-    server_id, _ = boot_alone(site)
+def overstate_an_archive(site):
     agent = next(h.agent for h in site.rack if h.agent.program.archive.files.extents)
     name = agent.program.archive.files.extents[-1].name
     agent.kill()
@@ -139,6 +138,12 @@ def test_an_archive_that_claims_more_than_it_has_is_not_passed_over_in_silence(o
     writer = FrameWriter(bytes(8))
     agent.drive.files[name] = bytearray(writer.header(MAGIC) + b"".join(map(writer.frame, pieces)))
     agent.start()
+    return agent
+
+
+def test_an_archive_that_claims_more_than_it_has_is_not_passed_over_in_silence(office, site):
+    server_id, _ = boot_alone(site)
+    agent = overstate_an_archive(site)
 
     with pytest.raises(Conflict, match=f"{agent.name} has the newest archive.*altered"):
         restore(office)
@@ -195,3 +200,23 @@ def test_it_changes_nothing_unless_the_site_is_lost_and_has_an_archive(office, s
         agent.start()
     with pytest.raises(Conflict, match="has an archive"):
         restore(office)
+
+
+def test_the_command_opens_a_newer_archive_for_nodes_that_lack_its_keys(office, site, monkeypatch):
+    backup = office.back_up(SITE)
+    server_id, _ = boot_alone(site)
+    monkeypatch.setattr(hearing, "Opener", lambda rpc, group, _keys: Opener(rpc, group, []))
+    office.run(backups.restore, SITE, backup, even_if_serving=False)
+    site.admin.wait_for(server_id, "ACTIVE")
+
+
+def test_a_site_passes_over_no_damaged_archive_until_its_host_is_fenced(office, site):
+    backup = office.back_up(SITE)
+    server_id, _ = boot_alone(site)
+    agent = overstate_an_archive(site)
+    with pytest.raises(Conflict, match=f"{agent.name} has the newest archive"):
+        office.run(backups.restore, SITE, backup, even_if_serving=False)
+    assert agent.name.encode() in site.admin.show(server_id).expect(503).body
+    site.change(agent.name, fenced=True)
+    site.world.run_for(10)
+    site.admin.show(server_id).expect(200)

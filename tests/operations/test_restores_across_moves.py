@@ -71,6 +71,7 @@ def test_a_restore_that_could_not_get_a_move_back_is_refused(make_office):
     office.run(backups.restore, TWO, office.back_up(TWO), even_if_serving=True, word=word)
 
 
+@pytest.mark.usefixtures("no_archives")
 def test_a_fleet_that_forgot_a_retirement_takes_those_slots_again(make_office, monkeypatch):
     office = make_office(sites=2, founders=2)
     fleet, tenant = office.fleet, tenant_homed_in(office.fleet, ONE, "web", instances=2)

@@ -17,6 +17,7 @@ from skerry.net.rpc import Rpc
 from skerry.net.topology import Topology
 from skerry.store import open_store, restore_replica, restored_revision
 from skerry.store.frames import FORMAT_VERSION
+from skerry.upgrades import notes
 from tests.images.owner import download
 from tests.operations.stored_fleet import (
     BUILDER,
@@ -34,6 +35,7 @@ from tests.quota.probes import fill, remove
 LAUNCHED_AT = "OS-SRV-USG:launched_at"
 # Kinds of record that only a former mechanism read. Their rows open, but have no model.
 RETIRED = ("b'milestone\\x00",)
+RETIRED += tuple(f"b'{table}\\x00" for table in notes.DROPPED)
 
 each_release = pytest.mark.parametrize(
     "path", sorted(STORED.glob("release-*.zip")), ids=lambda path: path.stem

@@ -235,7 +235,7 @@ def test_payment_that_is_lost_in_a_cut_is_minted_again(fleet, monkeypatch):
     assert any(row.counted_era for row in rows_of(fleet, tenant.project_id) if type(row) is Ledger)
 
 
-@pytest.mark.usefixtures("no_deletes_kept")
+@pytest.mark.usefixtures("no_archives")
 def test_server_that_a_restore_brings_back_gets_no_guest_past_the_limit(fleet):
     tenant = fleet.new_tenant("revenant", cores=6)
     ghost = tenant.at(NEAR).boot(2, NEAR)

@@ -7,18 +7,13 @@ import pytest
 from simulation.checks import Violation
 from simulation.checks.limits import UNITS
 from simulation.checks.sets import ROLLS_TOO_FAST, TOO_MANY, SetSteps
-from simulation.checks.silence import MAY_BE_OLD, check_marks_at
 from simulation.fleet import Layout
 from simulation.fleet.sets import template
 from simulation.scenarios.fleet import FleetScenario
 from skerry.compute.sets import members
 from skerry.compute.sets.planning import SetAtSite
-from skerry.compute.site import silence
 from tests.compute.sets.owner import FIRST, OwnedSet
-from tests.compute.sites import HOST_1, Site
-from tests.compute.test_adoption import go_back
-from tests.compute.test_recalled_deletes import boot, fence
-from tests.compute.test_restore import back_up
+from tests.compute.sites import Site
 
 pytestmark = pytest.mark.parametrize("has_bug", [False, True])
 
@@ -70,16 +65,3 @@ def test_a_member_on_a_fenced_host_gets_no_stand_in(world, monkeypatch, has_bug)
         site.change(server.host, fenced=True)
         world.run_for(70)
         assert len(web.active()) == 1 and server.id not in web.ids()
-
-
-def test_a_row_that_a_fenced_host_may_know_more_of_must_say_so(make_fleet, monkeypatch, has_bug):
-    if has_bug:
-        monkeypatch.setattr(silence, "_is_passed_over", lambda _: False)
-    boot(site := Site(make_fleet(sites=2, hosts=3), FIRST))
-    backup = back_up(site)
-    site.switch_off(HOST_1)
-    go_back(site, backup)
-    check_marks_at(site.fleet, FIRST)
-    fence(site, HOST_1)
-    with caught(MAY_BE_OLD, has_bug):
-        check_marks_at(site.fleet, FIRST)

@@ -5,7 +5,7 @@ import logging
 from collections.abc import Awaitable
 
 from skerry.archive.files import ArchiveFiles
-from skerry.archive.pieces import Label, Piece
+from skerry.archive.pieces import EMPTY, TRIAL, Label, Piece
 from skerry.runtime import Runtime
 from skerry.runtime.disk import Disk
 from skerry.runtime.errors import Conflict
@@ -21,12 +21,16 @@ REST_S = 10.0
 
 
 class HostArchive:
-    def __init__(self, runtime: Runtime, disk: Disk | None) -> None:
+    def __init__(self, runtime: Runtime, disk: Disk | None, site: str) -> None:
         self._runtime = runtime
-        self.files = None if disk is None else ArchiveFiles(runtime, disk, PREFIX)
+        self.files = None if disk is None else ArchiveFiles(runtime, disk, f"{PREFIX}{site}-")
         # The last piece that is synced. None while it cannot store another.
         self.stored: Label | None = None
         self._attempt: asyncio.Future[bool] | None = None
+
+    @property
+    def whole(self) -> Label:
+        return self.files.whole if self.files else EMPTY
 
     async def open(self) -> None:
         if self.files:
@@ -60,7 +64,8 @@ class HostArchive:
                 await asyncio.sleep(REST_S)
                 # A disk that is still slow would only hold the site's orders up again.
                 due = loop.time() + PATIENCE_S
-                has_worked = await _works(files.open()) and loop.time() < due
+                has_worked = await _works(files.open()) and await _works(files.store(TRIAL))
+                has_worked &= loop.time() < due
             self.stored = files.stored
 
         self._runtime.spawn(carry_out(), "write the archive")

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from skerry.archive.pieces import EMPTY, Label, Piece
+from skerry.archive.pieces import EMPTY, TRIAL, Label, Piece
 from skerry.runtime import Runtime
 from skerry.runtime.disk import Disk
 from skerry.runtime.errors import Conflict
@@ -109,6 +109,8 @@ class ArchiveFiles:
         return await self._disk.read(name, offset, min(left, most_bytes)) if left > 0 else b""
 
     async def store(self, piece: Piece) -> None:
+        if piece == TRIAL:
+            return await self._disk.replace(f".trial{self._prefix}", [MAGIC])
         label = piece.label
         if label.follows != self.stored.id and not (label.follows is None and label.begins_sweep):
             raise Conflict("That piece does not follow the last one of this archive.")

@@ -12,10 +12,10 @@ import math
 from collections.abc import Callable
 from functools import partial
 
-from skerry.archive.pieces import Label, Piece, Sealer, readers_of
+from skerry.archive.pieces import TRIAL, Label, Piece, Sealer, readers_of
 from skerry.archive.stream import Source, Stream
-from skerry.mapper import Homes, Transaction
-from skerry.models.archives import ArchiveRuns
+from skerry.mapper import Homes, Reader, Transaction
+from skerry.models.archives import ArchiveHold, ArchiveRuns, runs_of
 from skerry.runtime.errors import SkerryError, Unavailable
 from skerry.store.replica import Replica
 from skerry.store.waiting import Alarm, fail
@@ -27,6 +27,8 @@ KEPT_RUNS = 16
 CALL_GAP_S = 0.02
 # If a called one has not stored it by then, the next is called in its place.
 HEDGE_S = 0.05
+# If too few have by then, every spare one tries its disk, so that slow ones drop out together.
+TRIAL_AFTER_S, TRIAL_GAP_S = 0.2, 10.0
 # A holder that leaves a call unanswered for so long is out of reach.
 SILENT_S = 2.5
 # So is a spare one that has said nothing for this long. It speaks every 2 s.
@@ -58,9 +60,12 @@ class Gate:
         self._streams: dict[int, Stream] = {}
         # Each with the time of its call, until it has stored all that was cut for it.
         self._called: dict[int, float] = {}
+        # Spare ones that have yet to be sent their trial.
+        self._untried = set[int]()
         self._waiters: list[tuple[int, asyncio.Future[None]]] = []
         self._reset()
         homes.topology.watch(self._check_readers)
+        homes.watch(ArchiveHold, lambda _: self._rekeyed.set())
         homes.while_leading(self._lead)
         homes.runtime.gauges["archives"] = lambda: len(self.archives)
 
@@ -71,10 +76,22 @@ class Gate:
         self.sole: int | None = None
         self._wanted, self._wanted_by, self._called_at = 0, math.inf, -math.inf
         self._patient_until = self._led_since = math.inf
+        self._tried_at = -math.inf
+        self._whole, self._whole_since = 0, self._now()
+        self._untried.clear()
 
     @property
     def archives(self) -> dict[int, Label]:
         return {n: stream.held for n, stream in self._streams.items() if stream.held.is_whole}
+
+    @property
+    def is_wanted(self) -> bool:
+        return bool(self._wanted)
+
+    def short_for_s(self, holders: int) -> float:
+        """How long it has had fewer archives than so many holders could give it, and it needs."""
+        is_short = len(self.archives) < min(ENOUGH, holders)
+        return max(self._now() - self._whole_since, CALL_GAP_S) if is_short else 0.0
 
     def hear(self, holder: int, stored: Label | None) -> None:
         """None if it cannot store anything just now."""
@@ -104,14 +121,17 @@ class Gate:
     def _forget(self, holder: int) -> None:
         for table in (self._offers, self._heard_at, self._streams, self._called):
             table.pop(holder, None)
+        self._untried.discard(holder)
 
     def is_called(self, holder: int) -> bool:
-        return holder in self._called
+        return holder in self._called or holder in self._untried
 
     def cut(self, holder: int) -> tuple[Piece | None, float]:
         """For an answer that it is about to get, with what has passed once it has stored that."""
+        if is_tried := holder in self._untried:
+            self._untried.remove(holder)
         if (stream := self._streams.get(holder)) is None:
-            return None, self.passed
+            return TRIAL if is_tried else None, self.passed
         assert self._source is not None
         if self._source.sealer.credential != self._homes.rpc.network.credential:
             self._rekeyed.set()
@@ -126,6 +146,11 @@ class Gate:
             self._wanted = max(self._wanted, revision)
             self._wanted_by = min(self._wanted_by, self._now() + within_s)
             self._advance()
+
+    def hasten(self) -> None:
+        """Send what is applied to enough archives now, though nothing waits for it."""
+        if self._source and self._streams:
+            self.want(self._homes.local.revision)
 
     async def wait(self, revision: int, timeout_s: float) -> None:
         """At the leader, for an applied revision. Raises Unavailable if it has not passed."""
@@ -146,9 +171,13 @@ class Gate:
     async def _lead(self) -> None:
         homes, replica = self._homes, self._homes.replica
         assert isinstance(replica, Replica)
-        self._led_since = self._now()
         replica.compaction.archived = self._least_index
         try:
+            # A second history must not replace an archive that has the first.
+            while homes.local.row(ArchiveHold, homes.site):
+                self._rekeyed.clear()
+                await self._rekeyed.wait()
+            self._led_since = self._whole_since = self._now()
             while True:
                 self._rekeyed.clear()
                 sealer = Sealer(homes.rpc)
@@ -200,9 +229,14 @@ class Gate:
             elif not expects or self._takes_any(now) or source.passes_through(self._offers[holder]):
                 self._streams[holder] = stream = Stream(source)
                 stream.hear(self._offers[holder])
-                if not stream.held.is_whole or stream.held.readers != source.sealer.readers:
+                held = stream.held
+                if (
+                    held.written < self._homes.replica.last_written
+                    or held.readers != source.sealer.readers
+                ):
                     self._call_now(holder, now)
-        archives = self.archives
+        if len(archives := self.archives) != self._whole:
+            self._whole, self._whole_since = len(archives), now
         self._needed = self._count_needed(len(archives), expects, now)
         self.sole = next(iter(archives)) if self._needed == 1 else None
         # What too few archives have does not stay passed when more come into reach.
@@ -253,6 +287,12 @@ class Gate:
             if holder not in called and streams[holder].held.revision < self._wanted:
                 self._called_at = now
                 self._call_now(holder, now)
+        is_stuck = len(prompt) < ENOUGH and late and now - min(called.values()) >= TRIAL_AFTER_S
+        if is_stuck and now >= self._tried_at + TRIAL_GAP_S:
+            self._tried_at = now
+            for holder in sorted(self._offers.keys() - streams.keys()):
+                self._untried.add(holder)
+                self._call(holder)
 
     def _call_now(self, holder: int, now: float) -> None:
         self._called[holder] = now
@@ -267,7 +307,13 @@ class Gate:
             self._on_passing()
 
 
-def _note_run(site: str, run: int, tx: Transaction) -> tuple[int, ...]:
-    before = tx.get(ArchiveRuns, site)
-    runs = (*(before.runs if before else ()), run)[-KEPT_RUNS:]
-    return tx.put(ArchiveRuns(site=site, runs=runs)).runs
+def is_of_own_history(reader: Reader, site: str, label: Label) -> bool:
+    """False if that archive may have a transaction that the site lost in its last power cut."""
+    if hold := reader.get(ArchiveHold, site):
+        return label.epoch == hold.rank[0] and label.written <= hold.rank[1]
+    return label.epoch == max(reader.restored_at, runs_of(reader, site).went_on_at)
+
+
+def _note_run(site: str, run: int, tx: Transaction) -> ArchiveRuns:
+    before = runs_of(tx, site)
+    return tx.put(before, runs=(*before.runs, run)[-KEPT_RUNS:])

@@ -47,8 +47,8 @@ class Label(msgspec.Struct, frozen=True, array_like=True, gc=False):
     begins_sweep: bool = False
     ends_sweep: bool = False
     is_whole: bool = False
-    # Of the last entry.
-    restored_at: Number = 0
+    # Of the last entry. An epoch begins with a restore, and when a site goes on after a power cut.
+    epoch: Number = 0
     revision: Number = 0
     index: Number = 0
     term: Number = 0
@@ -57,11 +57,13 @@ class Label(msgspec.Struct, frozen=True, array_like=True, gc=False):
     log_bytes: Number = 0
     # A checksum of the keys that can open the latest finished sweep.
     readers: Number = 0
+    # The revision of the last transaction. Elections take revisions too.
+    written: Number = 0
 
     @property
     def rank(self) -> tuple[int, int]:
         """The greater is the newer."""
-        return self.restored_at, self.revision
+        return self.epoch, self.revision
 
 
 EMPTY = Label()
@@ -71,6 +73,10 @@ class Piece(msgspec.Struct, frozen=True, array_like=True, gc=False):
     label: Label
     preface: bytes
     sealed: bytes
+
+
+# It is stored nowhere, and only has its holder try whether its disk takes a write promptly.
+TRIAL = Piece(EMPTY, b"", b"")
 
 
 class Content(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -7,6 +7,7 @@ A new leader goes on from the same place if its own log passes through it.
 from operator import attrgetter
 
 from skerry.archive.pieces import EMPTY, Content, Label, Piece, Sealer
+from skerry.models.archives import ArchiveRuns
 from skerry.native import take_pairs
 from skerry.store.replica import Replica
 from skerry.store.tables import PAST_EVERY_KEY
@@ -21,9 +22,10 @@ _DATA = attrgetter("data")
 class Source:
     """One run at a leader, which has committed that run's number as the last of `runs`."""
 
-    def __init__(self, replica: Replica, sealer: Sealer, runs: tuple[int, ...]) -> None:
+    def __init__(self, replica: Replica, sealer: Sealer, runs: ArchiveRuns) -> None:
         self.raft, self.machine = replica.raft, replica.machine
-        self.sealer, self._runs = sealer, runs
+        self.sealer, self._runs, self.began_at = sealer, runs.runs, runs.revision
+        self.epoch = max(self.machine.tables.restored_at, runs.went_on_at)
 
     def passes_through(self, label: Label) -> bool:
         """A log that has a run's record shares that leader's history, and so every entry of that
@@ -32,7 +34,7 @@ class Source:
         return (
             label.is_whole
             and label.id[0] in self._runs
-            and label.rank == (tables.restored_at, label.index + tables.revision_lead)
+            and tables.restored_at <= label.revision == label.index + tables.revision_lead
             and log.base.index <= label.index <= self.machine.applied
             and log.term_at(label.index) == label.term
         )
@@ -82,19 +84,23 @@ class Stream:
             pairs = take_pairs(tables.scan(key, PAST_EVERY_KEY), PIECE_BYTES)
             state_bytes = sum(map(len, pairs)) + sum(map(len, pairs.values()))
             key = next(reversed(pairs)) + b"\0" if state_bytes >= PIECE_BYTES else b""
+        revision, written = index + tables.revision_lead, held.written
+        if index >= machine.written:
+            written = machine.written + tables.revision_lead
         label = Label(
             sealer.next_id(),
             None if is_afresh else held.id,
             begins,
             sweeps and not key,
             held.is_whole or (sweeps and not key),
-            tables.restored_at,
-            index + tables.revision_lead,
+            source.epoch if revision >= source.began_at else held.epoch,
+            revision,
             index,
             log.term_at(index),
             state_bytes if begins else held.state_bytes + state_bytes,
             0 if begins else held.log_bytes + log_bytes,
             sealer.readers if sweeps and not key else held.readers,
+            written,
         )
         self._sent, self.has_more = (label, key), bool(key) or index < applied
         return sealer.seal(label, Content(list(map(_DATA, entries)), pairs, log.config.voters))

@@ -18,7 +18,6 @@ from skerry.compute.launching.needs import need_of
 from skerry.compute.launching.placement import Need, Scheduler
 from skerry.compute.limits import check_order
 from skerry.compute.orders import Launched, LaunchOrder
-from skerry.compute.restores.unheard_notes import require_keys_heard
 from skerry.compute.server_groups import affinity
 from skerry.compute.sets import members
 from skerry.compute.site import silence
@@ -137,9 +136,8 @@ class Launches:
         return self._first_answer(tx, seen, recall.order, recall.fingerprint)
 
     def _require_keys_known(self, tx: Transaction) -> None:
-        """A host may yet bring a key back."""
+        """An archive may yet bring a key back."""
         reconciled_settings(tx, self._site)
-        require_keys_heard(tx)
 
     def _first_answer(
         self, tx: Transaction, seen: LaunchKey, order: LaunchOrder, fingerprint: bytes

@@ -27,6 +27,7 @@ from skerry.compute.launching.siting import MIN_ATTEMPT_S, Siting
 from skerry.compute.limits import check_order
 from skerry.compute.orders import Action, Delete, Launched, LaunchOrder, Rebuild, Resize
 from skerry.compute.restores.reconcile import Reconciler
+from skerry.compute.restores.replaying import Replayer
 from skerry.compute.serial.switchboard import Switchboard
 from skerry.compute.server_groups.affinity import Affinity
 from skerry.compute.servers import actions
@@ -112,6 +113,7 @@ class Compute:
         Switchboard(homes, tokens, sessions)
         serve_usage(homes, tokens)
         homes.while_leading(lambda: UsageUpkeep(homes).run())
+        Replayer(homes, tokens, sessions)
         Upkeep(homes, books)
         RoomKeeper(homes, tokens)
         serve_fencing(homes, tokens, books, sessions)

@@ -234,9 +234,12 @@ class Tokens:
 
     def recall(self, sealed: sealing.Sealed) -> str | None:
         """As `unseal`, but also with the keys that this process has had before."""
-        assert self._signing_key is not None
-        found = (sealing.unseal(sealed, key) for key in (self._signing_key, *self._former_keys))
+        found = (sealing.unseal(sealed, key) for key in self.private_keys())
         return next((secret for secret in found if secret is not None), None)
+
+    def private_keys(self) -> list[Ed25519PrivateKey]:
+        assert self._signing_key is not None
+        return [self._signing_key, *self._former_keys]
 
     def group_can_unseal(self, sealed: sealing.Sealed) -> bool:
         return any(key in sealed for key in self.group_keys())

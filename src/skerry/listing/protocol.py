@@ -23,10 +23,6 @@ from skerry.net.rpc import Method
 from skerry.net.topology import IndexPart
 from skerry.runtime.errors import Invalid
 
-MAY_LACK_SERVERS = (
-    "{} was restored, and a fenced host may have servers that it does not know of. "
-    "Start or remove that host, or leave out complete=true."
-)
 MAX_EXPANDED_BYTES = 8 << 20
 COMPRESSION_LEVEL = 1
 MAX_KEPT_HASHES = 4096
@@ -188,7 +184,7 @@ class Answer(msgspec.Struct, array_like=True):
     wall: float = math.inf
     # For so long, other index nodes may have been getting later rows of the sites that it names.
     unsure_for_s: float = 0.0
-    # For `complete`: the restored sites that have a fenced host yet to hear.
+    # Only an index of 0.8.0 gives any, and nothing reads them.
     unheard_sites: tuple[int, ...] = ()
 
 

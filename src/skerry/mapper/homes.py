@@ -62,6 +62,8 @@ class Homes:
         self.site, self.group = rpc.site, rpc.group
         # Of projects' large writes: at a site those that it sends, and at a region those it takes.
         self.pace = Pace(rpc.runtime.clock.monotonic)
+        # While it is set, each served transaction begins with this, given the procedure's name.
+        self.write_guard: Callable[[Transaction, str], None] | None = None
         self._store = store
         self._kind = rpc.identity.role
 
@@ -73,6 +75,8 @@ class Homes:
     ) -> None:
         def run(writes: Writes, peer: Identity, argument: bytes) -> bytes:
             tx = Transaction(writes, peer, self._kind)
+            if self.write_guard:
+                self.write_guard(tx, procedure.name)
             return encode(self._bounded(transaction, tx, _argument(procedure, argument)))
 
         self._store.serve_write(procedure.name, run, allow)
@@ -218,7 +222,11 @@ class Homes:
         return self.replica.write_now(partial(self._as_leader, transaction), within_s)
 
     def _as_leader(self, transaction: Callable[[Transaction], Result], writes: Writes) -> Result:
-        return self._bounded(transaction, Transaction(writes, self.rpc.identity, self._kind))
+        return self._bounded(transaction, self.transaction_of(writes))
+
+    def transaction_of(self, writes: Writes) -> Transaction:
+        """For a leader's own work that needs both records and bare keys."""
+        return Transaction(writes, self.rpc.identity, self._kind)
 
     def _bounded(self, step: Callable[..., Result], *arguments: object) -> Result:
         """One that passes the bound is a bug. It still stands, or its work would never be done."""

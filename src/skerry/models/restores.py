@@ -3,10 +3,6 @@
 from skerry.mapper import Record, model
 from skerry.mapper.ages import some_of
 
-# In `Server.silent_host`, in place of a name: a host that its restored site goes on without may
-# keep a later record of it.
-UNHEARD_HOST = "?"
-
 
 @model("briefed", home="any", key=("restored_at",))
 class Briefed(Record, kw_only=True, frozen=True):

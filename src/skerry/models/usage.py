@@ -45,25 +45,18 @@ class Lapse(Record, kw_only=True, frozen=True):
     """What one restore, or one loss of writes, made the site forget."""
 
     restored_at: int
-    # The backup had seen no delete end that was asked for after this revision.
+    # The latest revision that the site got back.
     after: int
     # From the backup's last change to a server, until the restore.
     since_ms: int
     until_ms: int
     # Some of its use may be lost for good.
     is_short: bool = False
-    # The site still has the `EndedUse` rows, without which it might count a server twice.
+    # Nothing reads these two.
     is_open: bool = True
-    # The backup had every change to a port or floating address up to this revision, and no other.
     ports_after: int | None = None
-
-
-@model("ended_use", home="site", key=("server_id",))
-class EndedUse(Record, kw_only=True, frozen=True):
-    """All the use of this server is stored, though a host may yet tell of its delete."""
-
-    server_id: str
-    ended_at: int
+    # The site got back all that its hosts' archives had.
+    is_archived: bool = False
 
 
 @model("site_user", home="region", key=("site", "project_id"))

@@ -33,6 +33,8 @@ class NodeReport(Struct, frozen=True, omit_defaults=True):
     failed_jobs: tuple[str, ...] = ()
     # How many of the images that its site keeps it cannot copy.
     stuck_images: int = 0
+    # At a site's leader: for how long it has had too few archives.
+    short_of_archives_s: float = 0.0
 
 
 class Room(Struct, frozen=True):
@@ -144,6 +146,7 @@ class Reporter:
             tuple(self._rpc.sites_behind_full_links()),
             failed_jobs=runtime.failed_jobs.messages(),
             stuck_images=int(gauges.get("image_files_stuck", int)()),
+            short_of_archives_s=gauges.get("archives_short_seconds", float)(),
         )
 
     async def _group_report(self, peer: Identity, ask: Ask) -> GroupReport:

@@ -13,6 +13,7 @@ from skerry.store.interface import Status, left_behind
 
 MAX_FEED_SILENCE_S = 5.0
 MAX_REPLICA_LAG = 10_000
+MAX_SHORT_OF_ARCHIVES_S = 30.0
 # Automatic renewal of a 45-day certificate comes when 15 are left.
 RENEW_WITHIN_S = 14 * 86_400
 DAY_S = 86_400
@@ -30,6 +31,7 @@ ADVICE = {
     "resumed": "Nothing was lost. Mend the silent replica, as the site can lose no other.",
     "replaced": "If it returns, it is the next spare. If not: `skerry group remove`, and add one.",
     "replica_lag": "Check its disk and its link.",
+    "archives": "Upgrade its agents, or mend their disks. Until then, back it up often.",
     "short_of_cpu": "See what else runs on its machine, and whether it swaps. Give it more cores.",
     "failed_job": "Report it as a bug, with that node's log. If it has stopped, restart the node.",
     "full_link": "Check whether either site is on a backup link. Clients can ask for fewer rows.",
@@ -124,6 +126,9 @@ def group_troubles(group: str, report: GroupReport) -> Iterator[Trouble]:
             yield Trouble("warning", "directory_feed", group, message)
         if node.is_rebuilding_index:
             yield Trouble("warning", "index", name, "It is rebuilding its listing index.")
+        if node.short_of_archives_s > MAX_SHORT_OF_ARCHIVES_S:
+            message = "Too few of its hosts keep its archive, so a restore could lack its changes."
+            yield Trouble("warning", "archives", group, message)
         if node.cpu_trouble:
             yield Trouble("warning", "short_of_cpu", name, node.cpu_trouble)
         for message in node.failed_jobs:

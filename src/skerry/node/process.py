@@ -12,6 +12,7 @@ import socket
 import ssl
 import tempfile
 from collections.abc import AsyncIterator, Callable, Sized
+from contextlib import suppress
 from functools import partial
 from importlib.util import find_spec
 from pathlib import Path
@@ -21,7 +22,7 @@ import uvloop
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from skerry.agent import keepsakes, witness
+from skerry.agent import witness
 from skerry.agent.agent import Agent
 from skerry.agent.driver import Driver
 from skerry.agent.fake import FakeHypervisor
@@ -246,9 +247,12 @@ async def _agent(
     disk = DirectoryDisk(config.data_dir / witness.DIRECTORY)
     identity = DirectoryIdentity(runtime, disk)
     await identity.check()
-    kept = keepsakes.Keepsakes(config.data_dir / keepsakes.FILE_NAME, config.libvirt is not None)
+    # 0.8.0 kept servers' records there, with user data that nothing else would erase.
+    for left in config.data_dir.glob(".keepsakes*"):
+        with suppress(OSError):
+            left.unlink()
     runs_a_node = partial(_runs_a_node, config, rpc)
-    agent = Agent(rpc, await _open_driver(config, rpc), disk, identity, kept, runs_a_node)
+    agent = Agent(rpc, await _open_driver(config, rpc), disk, identity, runs_a_node)
     caretaker = Caretaker(rpc, network, config, path)
     runtime.spawn(take_orders(rpc, caretaker), "take orders")
 

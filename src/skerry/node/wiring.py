@@ -26,7 +26,7 @@ from skerry.compute.service import Compute
 from skerry.compute.sets.tidying import Tidier
 from skerry.compute.sets.user_data import serve_user_data
 from skerry.compute.site.outlines import serve_outlines
-from skerry.compute.site.settings import SERVERS, awaited_host, holder_of_later_record, unheard_host
+from skerry.compute.site.settings import SERVERS, awaited_host, unheard_host
 from skerry.compute.usage.told import serve_told_usage
 from skerry.directory import Directory, ticks
 from skerry.directory.moves.heir import serve_moves
@@ -189,8 +189,7 @@ def _site_services(
         knows_its_use=lambda: not unheard_host(homes.local, homes.site),
         is_in_doubt=lambda tx: awaited_host(tx, homes.site) is not None,
     )
-    any_unheard = partial(holder_of_later_record, server=None)
-    listing = SiteListing(homes, tokens, disk, SERVERS.is_pending, any_unheard)
+    listing = SiteListing(homes, tokens, disk, SERVERS.is_pending)
     identity.sign_in.earliest_now = listing.fleet_time.earliest
     compute = Compute(homes, tokens, directory, quota, listing)
     image_data = ImageData(homes, tokens, directory, shelf)

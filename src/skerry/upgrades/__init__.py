@@ -3,7 +3,7 @@
 from functools import partial
 
 from skerry.mapper import Homes, Record, Transaction, model
-from skerry.upgrades import directory, keys, labels, moves, quota, recoveries, sets
+from skerry.upgrades import directory, keys, labels, moves, notes, quota, recoveries, sets
 
 
 @model("stages_given", home="site", key=("number",))
@@ -24,6 +24,7 @@ def convert_stored_data(homes: Homes) -> None:
         sets.hide_user_data(homes)
     else:
         homes.before_leading(_give_stages)
+        homes.replica.before_leading(partial(notes.drop, homes))
         keys.claim_untold(homes)
         labels.rename_at_site(homes)
 

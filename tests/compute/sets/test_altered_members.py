@@ -6,7 +6,6 @@ import pytest
 
 from simulation.fleet import COMPUTE
 from simulation.fleet.sets import template
-from skerry.compute.restores import keepsakes
 from skerry.compute.sets import members
 from tests.api.things import PUBLIC_KEY
 from tests.compute.sets.owner import OwnedSet
@@ -36,15 +35,14 @@ def test_a_restored_site_starts_a_server_that_has_crashed(site, steps, is_in_bac
     assert list(site.powers_of(server.id).values()) == ["running"]
 
 
-def test_no_restore_starts_a_server_whose_stop_an_earlier_one_lost(site, monkeypatch):
+def test_no_restore_starts_a_server_whose_stop_an_earlier_one_lost(site):
     (server,) = OwnedSet(site.tenant, per_site=1).whole().members()
     backup = back_up(site)
     site.tenant.act(server.id, "os-stop").expect(202)
     site.tenant.wait_for(server.id, "SHUTOFF")
     drain_host_of(site, server)
-    with monkeypatch.context() as lost:
-        lost.setattr(keepsakes, "opened", lambda *_: {})
-        go_back(site, backup)
+    site.lose_archive()
+    go_back(site, backup)
     assert list(site.powers_of(server.id).values()) == ["stopped"]
     go_back(site, backup)
     site.world.run_for(120)

@@ -3,13 +3,12 @@ from tests.operations.rights.callers import ADMIN, NODES, OPERATOR, OWN_AGENT, P
 RIGHTS = {
     # A site and its hosts.
     "agent.hello": OWN_AGENT,
-    "agent.give_back": OWN_AGENT,
-    "agent.tell_deletes": OWN_AGENT,
     "agent.attach": OWN_AGENT,
     "agent.archive": OWN_AGENT,
     "archive.offer": OWN_AGENT,
-    "archive.offers": OPERATOR,
-    "archive.read": OPERATOR,
+    "archive.offers": PEER | OPERATOR,
+    "archive.read": PEER | OPERATOR,
+    "restores.hold": OPERATOR,
     "agent.exchange": OWN_AGENT,
     "agent.setup": OWN_AGENT,
     "agent.blueprint": OWN_AGENT,

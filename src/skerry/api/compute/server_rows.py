@@ -12,7 +12,6 @@ from skerry.listing.copies.renderings import Render, Styles
 from skerry.listing.copies.search import MAX_PAGE_BYTES
 from skerry.listing.query import Rendered
 from skerry.mapper.ages import AgedPage
-from skerry.models.restores import UNHEARD_HOST
 from skerry.models.servers import Server
 from skerry.runtime.batches import until_full
 
@@ -44,13 +43,7 @@ def _styles(is_for_wan: bool) -> Styles:
 
 def _renderer(is_detailed: bool, view: ServerView) -> Render:
     shape = view.detail if is_detailed else view.brief
-
-    def render(server: Server) -> bytes:
-        row = _encode(shape(server))
-        is_old = server.silent_host == UNHEARD_HOST and server.status != "DELETED"
-        return _as_unknown(row) if is_old else row
-
-    return render
+    return lambda server: _encode(shape(server))
 
 
 STYLES, INDEX_STYLES = _styles(is_for_wan=False), _styles(is_for_wan=True)

@@ -17,7 +17,6 @@ from msgspec import UNSET, Raw, Struct, UnsetType, field
 from skerry.api.compute.calls import ROOT
 from skerry.api.compute.fields import show_exact_time, show_time
 from skerry.listing.query import TO_HASH
-from skerry.models.restores import UNHEARD_HOST
 from skerry.models.servers import Server, ServerFlavor, hostname_of
 
 MAX_SHARED_PARTS = 512
@@ -146,7 +145,7 @@ class ServerView:
         is_plain = not (server.ports or server.own_groups)
         names = server.group_names if is_plain else tuple(server.all_groups.values())
         row.security_groups = named_groups(names)
-        if server.silent_host and server.silent_host in (server.host, UNHEARD_HOST) and not is_gone:
+        if server.silent_host and server.silent_host == server.host and not is_gone:
             row.power_state = 0
             if self._version >= 16 and not self._is_admin:
                 row.host_status = "UNKNOWN"

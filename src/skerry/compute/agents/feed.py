@@ -6,30 +6,20 @@ An instruction is news only once it has passed the archives' gate. Their pieces 
 import asyncio
 import math
 from collections.abc import Callable, Mapping
-from functools import partial
-
-import msgspec
 
 from skerry.archive.gate import Gate
 from skerry.archive.pieces import Label, Piece
 from skerry.compute.agents.boots import Boots
-from skerry.compute.agents.protocol import (
-    HOLD_S,
-    Keepsake,
-    News,
-    SerialAsk,
-)
-from skerry.compute.agents.safekeeping import Safekeeping
+from skerry.compute.agents.protocol import HOLD_S, News, SerialAsk
 from skerry.compute.agents.session import Session, has_ended
-from skerry.compute.restores import keepsakes, recalled_deletes
 from skerry.compute.servers import left_copies
 from skerry.compute.site.settings import settings_of
 from skerry.compute.site.standing import ASKS_AGAIN_S, Standing
-from skerry.listing import deletions
 from skerry.mapper import Homes, RecordChange
-from skerry.models.deletions import Deletion
-from skerry.models.hosts import Claim, Guest, Host
-from skerry.runtime import batches
+from skerry.models.archives import ArchiveDue
+from skerry.models.fencing import Bmc
+from skerry.models.hosts import Aggregate, Claim, Guest, Host
+from skerry.models.ports import FloatingRow, PortRow
 from skerry.runtime.budget import Budget
 
 # An exchange may be answered this much early, so that one wake-up serves many.
@@ -70,22 +60,22 @@ class Feed:
         self._loop = asyncio.get_running_loop()
         self._timer: asyncio.TimerHandle | None = None
         self._is_waking = False
-        self.safekeeping = Safekeeping(homes, sessions, self._wake)
         self.gate = Gate(homes, self._call, self._expects_archives, self._note_passing)
+        homes.runtime.gauges["archives_short_seconds"] = self._short_of_archives_s
 
     def start(self) -> None:
         """Called on leading, so that a replica that has never led keeps no feed of claims."""
         if not self._is_watching:
             self._is_watching = True
-            self._homes.watch(Deletion, self._pass_on_deletes)
             self._homes.watch(Claim, self._pass_on)
-            self.safekeeping.watch_rows()
-        self.safekeeping.begin_term()
+            self._homes.watch(PortRow, self._hasten_ports)
+            for kind in (ArchiveDue, FloatingRow, Aggregate, Bmc):
+                self._homes.watch(kind, self._hasten)
 
     def answer(self, session: Session, after: int | None) -> asyncio.Future[News]:
         reply: asyncio.Future[News] = self._loop.create_future()
         if after is None:
-            reply.set_result(self._news([], []))
+            reply.set_result(self._news([]))
             return reply
         has_news = self._has_news(session, after)
         is_urgent = session.serial_asks or self.gate.is_called(session.number)
@@ -133,7 +123,7 @@ class Feed:
                     return True
                 latest, wait_s = max(latest, revision), wait_s if claim.is_removal else 0.0
         if not latest:
-            return bool(session.unsent or session.unkept)
+            return bool(session.unsent)
         self._gated[session.number] = session
         gate.want(latest, wait_s)
         return bool(session.unsent)
@@ -144,6 +134,12 @@ class Feed:
             return True
         away = (host for host in self._homes.local.query(Host) if host.name not in self._of_host)
         return any(host.up and not (host.fenced or is_silent(host.name)) for host in away)
+
+    def _short_of_archives_s(self) -> float:
+        """A host that is up may be about to return, and share an agent or not."""
+        if not self._homes.is_leader:
+            return 0.0
+        return self.gate.short_for_s(len(self._sessions) + self._expects_archives())
 
     def _call(self, number: int) -> None:
         if session := self._sessions.get(number):
@@ -162,14 +158,11 @@ class Feed:
         instructions = session.instructions(after, passed)
         self._boots.note_sent(instructions)
         asks, session.serial_asks = session.serial_asks, ()
-        return self._news(
-            instructions, self._keepsakes_for(session), asks, piece, max(after, passed)
-        )
+        return self._news(instructions, asks, piece, max(after, passed))
 
     def _news(
         self,
         instructions: list[tuple[str, Guest]],
-        kept: list[Keepsake],
         asks: tuple[SerialAsk, ...] = (),
         piece: Piece | None = None,
         up_to: float = math.inf,
@@ -177,28 +170,7 @@ class Feed:
         homes, local = self._homes, self._homes.local
         ratios = settings_of(local, homes.site).ratios
         revision = local.revision if local.revision <= up_to else int(up_to)
-        return News(revision, instructions, ratios, homes.replica.last_written, kept, asks, piece)
-
-    def _keepsakes_for(self, session: Session) -> list[Keepsake]:
-        """As many of those that it lacks as suit one reply.
-
-        Notes have room of their own, so that no pile of them holds a guest's keepsake back.
-        """
-        local, taken = self._homes.local, []
-        room = room_for_notes = batches.BATCH_BYTES
-        for key, deleted in list(session.unkept.items()):
-            if deleted and room_for_notes <= 0:
-                continue
-            del session.unkept[key]
-            if deleted:
-                taken.append(Keepsake(*key, deleted.revision, b"", deleted))
-                room_for_notes -= len(msgspec.msgpack.encode(taken[-1]))
-            elif keepsake := keepsakes.keepsake_of(local, *key):
-                taken.append(keepsake)
-                if (room := room - len(keepsake.body)) <= 0:
-                    break
-        session.unconfirmed += taken
-        return taken
+        return News(revision, instructions, ratios, homes.replica.last_written, (), asks, piece)
 
     def _release(self, reply: asyncio.Future[News]) -> None:
         session, _ = self._held.pop(reply)
@@ -220,11 +192,6 @@ class Feed:
             claim = (after := change.after) or change.before
             assert claim is not None
             self._boots.note_change(change, claim)
-            is_kept = after is not None and keepsakes.is_kept(after)
-            if is_kept and claim.is_removal:
-                self.safekeeping.expect(claim.host, claim.server_id)
-            elif after and change.before and after.guest == change.before.guest:
-                self.safekeeping.note_touched(after)
             if session := self._of_host.get(claim.host):
                 if after is None:
                     session.changed.pop((claim.host, claim.server_id), None)
@@ -233,34 +200,19 @@ class Feed:
                         claim = left_copies.as_told(self._homes.local, claim)
                     session.changed[claim.host, claim.server_id] = claim
                     self._due[session.number] = session
-                    if session.run and is_kept:
-                        session.unkept[claim.host, claim.server_id] = None
+            elif after:
+                self._hasten()
         self._release_soon()
 
-    def _pass_on_deletes(self, changes: list[RecordChange[Deletion]] | None) -> None:
-        """Those that have ended before any host had them in a keepsake."""
-        local = self._homes.local
-        if changes is None:
-            self.safekeeping.note_missed_changes()
-        for change in changes if changes and self._homes.is_leader else ():
-            if (deletion := change.after) is None:
-                continue
-            server = deletions.server_of(deletion)
-            key, own = (server.host or "", server.id), self._of_host.get(server.host or "")
-            was_told = recalled_deletes.was_told(local, server)
-            may_have_copy = bool(server.evacuated_from or (server.host and not was_told))
-            note = partial(keepsakes.delete_of, local, server, deletion.revision, may_have_copy)
-            if not (own and was_told):
-                self.safekeeping.spread(note())
-                continue
-            self.safekeeping.note_ended(server.id, note)
-            if key in own.unkept:
-                own.unkept[key] = note()
-                self._wake(own)
+    def _hasten(self, _: object = None) -> None:
+        """For a change that no agent waits for, and that would else go with a heartbeat."""
+        if self._homes.is_leader:
+            self.gate.hasten()
 
-    def _wake(self, session: Session) -> None:
-        self._due[session.number] = session
-        self._release_soon()
+    def _hasten_ports(self, changes: list[RecordChange[PortRow]] | None) -> None:
+        rows = (each.after or each.before for each in changes or ())
+        if self._homes.is_leader and any(row and row.port.is_lasting for row in rows):
+            self.gate.hasten()
 
     def _release_soon(self) -> None:
         """Not at once. The reply's revision would pass over claims that have just changed, and

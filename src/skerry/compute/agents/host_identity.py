@@ -69,14 +69,14 @@ def is_incomplete(reader: Reader, inventory: Inventory) -> bool:
     host = claims.host_named(reader, inventory.host)
     if host.accepted_at:
         return False
-    if inventory.seen < host.stepped_at:
+    if inventory.dated_at < host.stepped_at:
         return True
     if inventory.unrecorded and claims.is_unheard(reader, host.name):
         return True
     listed = {*(guest.server_id for guest in inventory.guests), *inventory.unfinished}
     return any(
         (made_by := _existed_at(reader, claim)) is not None
-        and (made_by > inventory.seen or claim.server_id in inventory.unrecorded)
+        and (made_by > inventory.dated_at or claim.server_id in inventory.unrecorded)
         for claim in reader.query(Claim).where(host=inventory.host)
         if claim.server_id not in listed
     )

@@ -9,14 +9,13 @@ from typing import Annotated
 
 import msgspec
 
-from skerry.archive.pieces import Label, Piece
+from skerry.archive.pieces import EMPTY, Label, Piece
 from skerry.compute.orders import HostSpec
 from skerry.models.filters import Mac
 from skerry.models.hosts import Guest, HostImages, Ratios
 from skerry.models.images import ImageFile
 from skerry.models.ports import NicSetup
 from skerry.models.servers import Power
-from skerry.models.usage import UsedSpan
 from skerry.net.rpc import Method
 
 MAX_REPORTS = 256
@@ -40,6 +39,8 @@ class Greeting(HostSpec, frozen=True, omit_defaults=True):
     format: int = 0
     # It will offer to keep the site's archive. An agent of 0.8.0 cannot.
     keeps_archive: bool = False
+    # It knows that the site has gone back, and is offering that archive.
+    is_offering: bool = False
 
 
 class Welcome(msgspec.Struct, frozen=True):
@@ -52,45 +53,10 @@ class Welcome(msgspec.Struct, frozen=True):
     is_after_0_5_0: bool = True
     # There is no session, as another agent answers for a directory with the same identity.
     is_copy: bool = False
-    # The hosts whose keepsakes the site wants back, before they attach.
+    # The hosts that the site has yet to hear since it went back.
     unheard: tuple[str, ...] = ()
-    # With those, it wants the deletes after this revision.
-    knows_deletes_to: int = 0
     # It serves `ARCHIVE`, which a leader of 0.8.0 does not.
     has_archives: bool = False
-
-
-class Deleted(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """A server whose delete was acknowledged, by that revision at the latest.
-
-    With `port` it is a change to the free port or floating address of that id. Hosts keep those
-    alike, and a leader of 0.7.0 takes one for the delete of a server that it never had.
-    """
-
-    server_id: Annotated[str, msgspec.Meta(max_length=36)]
-    revision: int
-    # A fenced host may still have a guest of it.
-    may_have_copy: bool = False
-    # When it was deleted, by its site's clock.
-    at_ms: int | None = None
-    # Its use of each flavor.
-    used: tuple[UsedSpan, ...] = ()
-    # Only the site reads these: see `recalled_keys.py` and `free_ports.py` in `restores/`.
-    key: bytes = b""
-    port: bytes = b""
-
-
-class Keepsake(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """What a host keeps of a server for its site, which alone reads `body`."""
-
-    host: str
-    server_id: str
-    # That of its claim.
-    revision: int
-    # Empty if it only brings `deleted`.
-    body: bytes
-    # The host keeps this after the guest has gone.
-    deleted: Deleted | None = None
 
 
 class Inventory(msgspec.Struct, frozen=True):
@@ -105,12 +71,14 @@ class Inventory(msgspec.Struct, frozen=True):
     unfinished: tuple[str, ...] = ()
     # Servers that the hypervisor knows, although the data directory has nothing of them.
     unrecorded: tuple[str, ...] = ()
-    # The revision of each keepsake that it has, by its server.
-    keepsakes: dict[str, int] = {}
-    # Its agent has told every delete that the welcome asked for. One of 0.6.0 keeps none.
-    has_told_all: bool = False
     # The address that each of its routers sends from, by that one's MAC address.
     outlets: dict[Mac, str] = {}
+    # Where the archive in its data directory ends.
+    archived: Label = EMPTY
+
+    @property
+    def dated_at(self) -> int:
+        return max(self.seen, self.archived.written)
 
     def __post_init__(self) -> None:
         for address in self.outlets.values():
@@ -140,8 +108,8 @@ class Exchange(msgspec.Struct, frozen=True, array_like=True):
     after: int | None
     # For `Host.stepped_at`.
     stepped_at: int = 0
-    # Its disk has refused a `Deleted` or a `Keepsake`.
-    has_unsaved: bool = False
+    # Only 0.8.0 reads this. It says that the agent keeps none of the notes that it is sent.
+    has_unsaved: bool = True
     # With `after`: the last piece that its archive has, unless it can store none.
     archived: Label | None = None
 
@@ -162,7 +130,8 @@ class News(msgspec.Struct, frozen=True, array_like=True):
     ratios: Ratios
     # The last transaction's revision. Elections take revisions too, and again after a loss.
     written: int = 0
-    keepsakes: list[Keepsake] = []
+    # Only a leader of 0.8.0 sends any, and nothing reads them.
+    keepsakes: tuple[msgspec.Raw, ...] = ()
     serial_asks: tuple[SerialAsk, ...] = ()
     # The agent carries out none of the instructions unless it has stored this.
     piece: Piece | None = None
@@ -249,13 +218,6 @@ class ConsolePoll(msgspec.Struct, frozen=True):
 
 
 HELLO = Method[list[Greeting], Welcome]("agent.hello", list[Greeting], Welcome)
-# Takes the session and one batch.
-GIVE_BACK = Method[tuple[int, list[Keepsake]], None](
-    "agent.give_back", tuple[int, list[Keepsake]], None
-)
-TELL_DELETES = Method[tuple[int, list[Deleted]], None](
-    "agent.tell_deletes", tuple[int, list[Deleted]], None
-)
 ATTACH = Method[Inventory, list[Guest]]("agent.attach", Inventory, list[Guest])
 # Takes a host and a server's id, at any replica. User data is too bulky to ride on the feed.
 SETUP = Method[tuple[str, str], Setup | None]("agent.setup", tuple[str, str], Setup | None)

@@ -6,12 +6,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 
-from skerry.compute.agents.protocol import (
-    Deleted,
-    Keepsake,
-    News,
-    SerialAsk,
-)
+from skerry.compute.agents.protocol import News, SerialAsk
 from skerry.compute.site.standing import Contact
 from skerry.models.hosts import Claim, Guest
 from skerry.runtime import batches
@@ -49,16 +44,7 @@ class Session:
     changed: dict[tuple[str, str], Claim] = field(default_factory=dict)
     # Its exchanges that wait for news, each with the revision that the agent has.
     held: dict[asyncio.Future[News], int] = field(default_factory=dict)
-    # The guests whose keepsakes its agent lacks, by host and server, with the delete of any gone.
-    unkept: dict[tuple[str, str], Deleted | None] = field(default_factory=dict)
-    # What its last news had to keep, and whether its agent last said that its disk refuses any.
-    unconfirmed: list[Keepsake] = field(default_factory=list)
-    has_unsaved: bool = False
-    # The bodies that each host has given back, by server, until it attaches.
-    given_back: dict[str, dict[str, bytes]] = field(default_factory=dict)
     has_serial: bool = False
-    # An agent of 0.7.0 drops all of a note that is not a server's delete.
-    keeps_every_note: bool = False
     # For its next news.
     serial_asks: tuple[SerialAsk, ...] = ()
     # Its agent greeted as one that keeps an archive, and has yet to say what that holds.

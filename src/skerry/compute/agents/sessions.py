@@ -10,6 +10,7 @@ import re
 from contextlib import suppress
 from functools import partial
 
+from skerry.archive.gate import is_of_own_history
 from skerry.archive.offers import Offers
 from skerry.archive.pieces import Label, Piece
 from skerry.compute import claims
@@ -21,15 +22,11 @@ from skerry.compute.agents.protocol import (
     ARCHIVE,
     ATTACH,
     EXCHANGE,
-    GIVE_BACK,
     HELLO,
     SETUP,
-    TELL_DELETES,
-    Deleted,
     Exchange,
     Greeting,
     Inventory,
-    Keepsake,
     News,
     SerialAsk,
     Setup,
@@ -38,21 +35,23 @@ from skerry.compute.agents.protocol import (
 from skerry.compute.agents.reports import Reports
 from skerry.compute.agents.roll_call import RollCall
 from skerry.compute.agents.session import Session, has_ended
-from skerry.compute.restores import keepsakes, kept_outlets, recalled_deletes
+from skerry.compute.restores import kept_outlets
 from skerry.compute.restores.reconcile import Pair, Reconciler, put_off, to_compare
+from skerry.compute.restores.region_witness import admit_loss
 from skerry.compute.site import hosts, silence
-from skerry.compute.site.settings import has_forgotten, settings_of
+from skerry.compute.site.settings import has_forgotten, has_gone_back, settings_of
 from skerry.compute.site.standing import ASKS_AGAIN_S, RETURNS_S
 from skerry.compute.steps.books import Books
 from skerry.compute.usage import lapses
 from skerry.identity import Tokens
 from skerry.mapper import Homes, Parked, Postponed, Transaction, replace
-from skerry.models.formats import V0_8
+from skerry.models.archives import ArchiveHold
 from skerry.models.hosts import REFUSALS, Claim, Guest, Host, Ratios, Refusal
-from skerry.models.servers import GuestSetup, Server, site_number_of
+from skerry.models.servers import GuestSetup, Server
 from skerry.net.rpc import Allow, Method, nodes_and_operators
 from skerry.net.topology import Identity
 from skerry.runtime.errors import Conflict, Elsewhere, Forbidden, SkerryError, Unavailable
+from skerry.runtime.release import FORMAT
 
 # The leader does its chores once a round. A refused agent is forgotten after so many silent ones.
 ROUND_S = 5.0
@@ -65,6 +64,8 @@ PROBE_S, PROBE_POLL_S = 2.5, 0.02
 MAX_SERIAL_ASKS = 64
 # Less than an agent waits for a host to attach.
 ARCHIVED_WITHIN_S = 2.5
+# So long does an agent's hello wait for its site to replay, so that it attaches right afterwards.
+HELLO_HOLD_S = 2.0
 
 # Makes every agent attach again, so that the claims are compared with the guests afresh.
 # Returns the hosts that count as up but did not.
@@ -81,7 +82,6 @@ class Sessions:
     ) -> None:
         self._tokens, self._acceptance = tokens, tokens.copy.standing.acceptance
         self._homes, self._books, self._reconciler = homes, books, reconciler
-        self._site_number = homes.topology.group(homes.site).number
         self._sessions: dict[int, Session] = {}
         self._standing, self._now = books.scheduler.standing, homes.runtime.clock.monotonic
         self.boots = Boots(self._standing)
@@ -101,6 +101,10 @@ class Sessions:
         self._steps: dict[str, int] = {}
         # Whether a host's agent answered, while the transaction that asked is run again.
         self._probed: dict[str, bool] = {}
+        # Hosts whose agents are of 0.8.0, and so have no archive that the site must hear.
+        self.without_archives = set[str]()
+        self._hold_may_end = asyncio.Event()
+        homes.watch(ArchiveHold, lambda _: self._hold_may_end.set())
         self._next_recheck = 0.0
         self._roll_call = RollCall(homes, self._latest)
         self._feed = Feed(
@@ -108,8 +112,6 @@ class Sessions:
         )
         self.gate = self._feed.gate
         homes.rpc.serve(HELLO, self._hello, is_agent_of(homes.site))
-        homes.rpc.serve(GIVE_BACK, self._take_back, is_agent_of(homes.site))
-        homes.rpc.serve(TELL_DELETES, self._redo_deletes, is_agent_of(homes.site))
         homes.rpc.serve(ATTACH, self._attach, is_agent_of(homes.site))
         homes.rpc.serve(ARCHIVE, self._archive, is_agent_of(homes.site))
         homes.rpc.serve_promptly(EXCHANGE, self._exchange, is_agent_of(homes.site))
@@ -231,6 +233,17 @@ class Sessions:
         site = homes.topology.group(homes.site)
         if not await self._vet(peer, specs):
             return Welcome(homes.rpc.name, 0, 0, Ratios(), is_copy=True)
+        if specs[0].is_offering and has_gone_back(homes.local):
+            self._hold_may_end.clear()
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._hold_may_end.wait(), HELLO_HOLD_S)
+            require_leader(homes)
+        if has_gone_back(homes.local):
+            self._acceptance.note_host()
+            self.without_archives |= names if specs[0].format < FORMAT else set()
+            raise Conflict(
+                f"{site.name} has gone back, and hears its archives.", wants_archive=True
+            )
         directory, run = specs[0].directory, specs[0].run
         restarted = [
             n for n in sorted(names) if n not in self._latest or self._latest[n].run != run
@@ -251,7 +264,6 @@ class Sessions:
         session = Session(number, peer.name, revision, names, set(names), contact, directory, run)
         session.since, session.heard_at = specs[0].since or revision, self._now()
         session.has_serial = specs[0].has_serial
-        session.keeps_every_note = specs[0].format >= V0_8
         self._sessions[number] = session
         self._of_host |= dict.fromkeys(sorted(names), session)
         self._latest |= dict.fromkeys(sorted(names), session)
@@ -259,37 +271,17 @@ class Sessions:
         self.gate.review()
         ratios = settings_of(homes.local, site.name).ratios
         unheard = tuple(name for name in sorted(names) if claims.is_unheard(homes.local, name))
-        known = recalled_deletes.known_to(homes.local, unheard)
-        welcome = Welcome(homes.rpc.name, number, revision, ratios, has_archives=True)
-        return replace(welcome, unheard=unheard, knows_deletes_to=known)
-
-    async def _redo_deletes(self, peer: Identity, told: tuple[int, list[Deleted]]) -> None:
-        session, homes = self._session(peer, told[0]), self._homes
-        unheard = [name for name in session.unattached if claims.is_unheard(homes.local, name)]
-        if not unheard:
-            raise Conflict("No host of this session has yet to be heard since a restore.")
-        site = homes.topology.group(homes.site)
-        left = [each for each in told[1] if recalled_deletes.matters(homes.local, site, each)]
-        while left:
-            redo = partial(recalled_deletes.redo, books=self._books, hosts=unheard, told=left)
-            left = await homes.write_now(redo)
-
-    async def _take_back(self, peer: Identity, given: tuple[int, list[Keepsake]]) -> None:
-        session = self._session(peer, given[0])
-        for each in given[1]:
-            if each.host not in session.unattached:
-                raise Conflict(f"{each.host} is not waiting to attach in this session.")
-            session.given_back.setdefault(each.host, {})[each.server_id] = each.body
+        return Welcome(homes.rpc.name, number, revision, ratios, unheard=unheard, has_archives=True)
 
     async def _attach(self, peer: Identity, inventory: Inventory) -> list[Guest]:
         session, host = self._session(peer, inventory.session), inventory.host
         if host not in session.unattached:
             raise Conflict(f"{host} is not waiting to attach in this session.")
-        # Its keepsakes are saved before their guests, and the rest a moment later.
-        ours = (r for i, r in inventory.keepsakes.items() if site_number_of(i) == self._site_number)
-        seen = max([inventory.seen, *ours])
+        # Another of its agent's hosts may have attached, and the archive have gone on since.
+        is_own = is_of_own_history(self._homes.local, self._homes.site, inventory.archived)
+        seen = inventory.seen if is_own else inventory.dated_at
         if has_forgotten(self._homes.local, host, seen):
-            self._homes.replica.admit_loss(f"{host} has seen revision {seen}")
+            await admit_loss(self._homes, f"{host} has seen revision {seen}")
             raise Unavailable(f"{self._homes.site} has lost writes, and begins as after a restore.")
         session.unattached.remove(host)
         session.contact.due_by = self._now() + RETURNS_S
@@ -304,20 +296,18 @@ class Sessions:
         # Or it would be given a step that the site is about to carry out elsewhere.
         await hosts.finish_fence(self._homes, self._books, host)
         site = self._homes.topology.group(self._homes.site)
-        kept = keepsakes.opened(session.given_back.pop(host, {}), inventory.guests, site)
         pairs: list[Pair] | None = None
         due: dict[tuple[str, str], Guest] = {}
 
         def reconcile(tx: Transaction) -> tuple[list[Guest], list[Pair]]:
             self._session(peer, session.number)
-            record = hosts.existing(tx, host)
-            if record.accepted_at or not inventory.has_told_all:
-                lapses.note_short(tx, record)
+            if pairs is None and tx.restored_at:
+                lapses.note_inventory(tx, hosts.existing(tx, host), inventory)
             # Before the host counts as heard, and the site gives addresses out again.
             kept_outlets.keep(tx, site.number, host, inventory.outlets)
             left = to_compare(tx, host, inventory.guests) if pairs is None else pairs
             compared = self._reconciler.reconcile(
-                tx, host, left, session.revision, inventory.unfinished, kept
+                tx, host, left, session.revision, inventory.unfinished
             )
             # Not after the commit, by when the other host's comparison may have ended the move.
             session.put_off += put_off(tx, host, inventory.guests)
@@ -334,9 +324,6 @@ class Sessions:
         session.reconciled.add(host)
         session.unsent |= due
         self.boots.note_due(host, due.values())
-        if session.run:
-            lacking = keepsakes.lacking(self._homes.local, host, inventory.keepsakes)
-            session.unkept |= dict.fromkeys((host, server_id) for server_id in lacking)
         return [guest for _, guest in session.send(list(due))]
 
     async def _archive(self, peer: Identity, asked: tuple[int, Label | None]) -> Piece | None:
@@ -356,7 +343,6 @@ class Sessions:
         if after is not None:
             session.polls += 1
             self._feed.note_archive(session, exchange.archived)
-            self._feed.safekeeping.note_poll(session, exchange.has_unsaved)
         if exchange.stepped_at > session.stepped_at:
             session.stepped_at = exchange.stepped_at
             self._steps |= dict.fromkeys(sorted(session.hosts), exchange.stepped_at)
@@ -462,6 +448,8 @@ class Sessions:
             self._latest.clear()
             self._refused.clear()
             self._steps.clear()
+            self.without_archives.clear()
+            self._hold_may_end.set()
             self._standing.end_term()
             self.boots.unsent.clear()
 
@@ -526,8 +514,11 @@ def require_leader(homes: Homes) -> None:
 
 def speaks_for(peer: Identity, names: frozenset[str]) -> bool:
     """An agent's certificate names one host, or is a lab's "SITE/agent[-N]" and covers all."""
-    is_for_all = re.fullmatch(rf"{re.escape(peer.site)}/agent(-\d+)?", peer.name) is not None
-    return bool(names) and (is_for_all or names == {peer.name})
+    return bool(names) and (is_shared_agent(peer.site, peer.name) or names == {peer.name})
+
+
+def is_shared_agent(site: str, name: str) -> bool:
+    return re.fullmatch(rf"{re.escape(site)}/agent(-\d+)?", name) is not None
 
 
 def require_hosts(peer: Identity, names: frozenset[str]) -> None:

@@ -11,9 +11,7 @@ from cryptography.exceptions import InvalidTag
 
 from skerry.compute.agents.sessions import require_leader
 from skerry.compute.fencing import neighbours, outside
-from skerry.compute.restores import admin_changes
 from skerry.compute.site import hosts
-from skerry.compute.site.settings import holder_of_later_record
 from skerry.identity import Tokens
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
 from skerry.models.fencing import Bmc
@@ -91,10 +89,7 @@ def stale(reader: Reader, tokens: Tokens) -> Iterator[tuple[Bmc, str | None]]:
 def reseal_some(tx: Transaction, tokens: Tokens) -> bool:
     readable = ((bmc, password) for bmc, password in stale(tx, tokens) if password is not None)
     for bmc, password in (some := list(islice(readable, RESEALED_AT_ONCE))):
-        bmc = tx.put(sealed(tokens, bmc, password))
-        # Or the backup's BMC would outrank a change that an unheard host knows of.
-        if not holder_of_later_record(tx, None):
-            admin_changes.note_bmc(tx, bmc.host, bmc)
+        tx.put(sealed(tokens, bmc, password))
     return bool(some)
 
 
@@ -189,7 +184,6 @@ def _switch_of(bmc: Bmc) -> list[str | None]:
 def _store(bmc: Bmc, tx: Transaction) -> Host:
     host, former = _host_for(tx, bmc), tx.get(Bmc, bmc.host)
     tx.put(bmc, is_counted=former is not None and former.is_counted)
-    admin_changes.note_bmc(tx, bmc.host, bmc)
     return tx.put(host, bmc_state="ready", bmc_note=None)
 
 
@@ -197,5 +191,4 @@ def _forget(tx: Transaction, name: str) -> Host:
     host = hosts.existing(tx, name)
     if bmc := tx.get(Bmc, name):
         tx.delete(bmc)
-    admin_changes.note_bmc(tx, name, None)
     return tx.put(host, bmc_state=None, bmc_note=None)

@@ -11,7 +11,6 @@ from functools import partial
 import msgspec
 
 from skerry.compute.idempotency.claim_recovery import CLAIMS, recover_claims, serve_landed_keys
-from skerry.compute.restores.unheard_notes import require_keys_heard
 from skerry.compute.site.settings import require_all_known
 from skerry.directory.placement import project_region
 from skerry.mapper import Homes, Procedure, Reader, Transaction
@@ -100,7 +99,6 @@ def _withdraw(site: str, tx: Transaction, claim: KeyClaim) -> bool:
     seen = tx.get(LaunchKey, claim.project_id, claim.key) or unseen
     if not seen.server_ids:
         require_all_known(tx, site)
-        require_keys_heard(tx)
         latest = max(claim.attempt, seen.declined.get(claim.entry, -1))
         tx.put(seen, declined=seen.declined | {claim.entry: latest})
     return not seen.server_ids

@@ -13,7 +13,6 @@ from collections import defaultdict
 from collections.abc import Sequence
 from functools import partial
 
-from skerry.compute.restores.adoption import possible_holder
 from skerry.compute.site.settings import require_all_known
 from skerry.mapper import Homes, Procedure, Reader, Transaction
 from skerry.models.servers import KeyClaim, LaunchKey, LaunchRoute, Server
@@ -89,7 +88,7 @@ class KeyLife:
 
 def _has_servers(reader: Reader, row: Row) -> bool:
     ids = row.server_ids if isinstance(row, LaunchKey) else ()
-    return any(reader.row(Server, each) or possible_holder(reader, each) for each in ids)
+    return any(reader.row(Server, each) for each in ids)
 
 
 def _keys_held(site: str, reader: Reader, named: list[Named]) -> list[bool]:

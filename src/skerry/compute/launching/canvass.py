@@ -19,7 +19,6 @@ from skerry.compute.launching import placement
 from skerry.compute.launching.drivers import RunsOn
 from skerry.compute.launching.needs import need_of
 from skerry.compute.launching.placement import Scheduler
-from skerry.compute.restores.unheard_notes import may_lack_keys
 from skerry.compute.site.settings import unheard_host
 from skerry.mapper import Homes, Procedure, Reader
 from skerry.mapper.long_reads import serve_long_read
@@ -86,11 +85,8 @@ def serve_room(homes: Homes) -> None:
 
     def answer(reader: Reader, questions: list[Question]) -> list[Room] | Awaitable[list[Room]]:
         is_unsure = unheard_host(reader, homes.site) is not None
-        lacks_keys = may_lack_keys(reader)
         rooms = [
-            {}
-            if (question.is_survey and is_unsure) or (question.has_key and lacks_keys)
-            else {homes.site: room_for(reader, question)}
+            {} if question.is_survey and is_unsure else {homes.site: room_for(reader, question)}
             for question in questions
         ]
         return survey(questions, rooms) if any(each.is_survey for each in questions) else rooms

@@ -1,7 +1,7 @@
 """Comparing a host's claims with the guests that its agent really found.
 
-They differ only by instructions in flight, unless the site was restored from a backup, a fence
-wrote off a task that had been carried out, a guest stopped by itself, or someone changed the
+They differ only by instructions in flight, unless the site went back past all its archives, a
+fence wrote off a task that had been carried out, a guest stopped by itself, or someone changed the
 hypervisor by hand. Then the guests are the newer truth: nothing is destroyed or booted to make them
 match, and whatever they occupy is claimed so that it is not sold again.
 
@@ -21,14 +21,12 @@ only if its server was deleted or evacuated from there.
 
 from skerry.compute import attachments, claims
 from skerry.compute.attachments.pins.books import lost_by
-from skerry.compute.restores.adoption import Adoption, fence_again
-from skerry.compute.restores.keepsakes import Kept
 from skerry.compute.restores.strays import unknown_copies
 from skerry.compute.server_groups import groups
 from skerry.compute.servers import history, left_copies
 from skerry.compute.servers.lifecycle import DELETING, NO_GUEST, STATUS_AT_REST
 from skerry.compute.site import hosts, silence
-from skerry.compute.site.settings import holder_of_later_record
+from skerry.compute.site.settings import any_unheard
 from skerry.compute.steps import boot, confirm, delete, engine, found, power, rebuild
 from skerry.compute.steps.books import Books
 from skerry.compute.steps.stage import Answer, in_error, is_awaited
@@ -100,7 +98,6 @@ class Reconciler:
         pairs: list[Pair],
         up_to: int,
         unfinished: tuple[str, ...],
-        kept: dict[str, Kept],
     ) -> tuple[list[Guest], list[Pair]]:
         """Compare one batch of the pairs. The host counts as up after the last.
 
@@ -108,22 +105,12 @@ class Reconciler:
         """
         hosts.existing(tx, host)
         due, rest = [], iter(pairs)
-        adoption = Adoption(tx, self._books, host, kept)
         for server_id, guest in tx.while_room(rest):
-            if guest:
-                adoption.recall(guest)
-            is_due = self._check(tx, host, server_id, guest, server_id in unfinished, adoption)
-            if guest:
-                adoption.amend(guest)
-                if adoption.goes_on_deleting(guest):
-                    continue
-            if is_due:
+            if self._check(tx, host, server_id, guest, server_id in unfinished):
                 claim = left_copies.as_told(tx, claims.claim_on(tx, host, server_id))
                 if claim.guest and claim.instructed_at <= up_to:
                     due.append(claim.guest)
-        if not (left := list(rest)) and claims.is_unheard(tx, host):
-            fence_again(tx, host)
-        record = claims.host_named(tx, host)
+        left, record = list(rest), claims.host_named(tx, host)
         is_up = record.trouble is None
         heard = replace(record, up=is_up, is_awaited=False, doubted_at=0)
         # A step that a restore has forgotten may yet take room, quota or an address.
@@ -133,25 +120,14 @@ class Reconciler:
             silence.put_host(tx, heard)
         return due, left
 
-    def miss(self, tx: Transaction, claim: Claim) -> None:
-        """Its host is known to have no guest for it, though that host has not been heard."""
-        adoption = Adoption(tx, self._books, claim.host, {})
-        self._check(tx, claim.host, claim.server_id, None, False, adoption)
-
     def _check(
-        self,
-        tx: Transaction,
-        host: str,
-        server_id: str,
-        guest: Guest | None,
-        is_unfinished: bool,
-        adoption: Adoption,
+        self, tx: Transaction, host: str, server_id: str, guest: Guest | None, is_unfinished: bool
     ) -> bool:
         """Whether the host has an instruction for that server that is still to be carried out."""
         claim, server = tx.get(Claim, host, server_id), tx.get(Server, server_id)
         erases = _erases(tx, server, claim, guest)
         if guest and server and not erases and _is_the_server(tx, server, host, claim, guest):
-            self._follow(tx, adoption.as_built(server, guest), host, guest)
+            self._follow(tx, server, host, guest)
         elif claim and not (claim.tombstone or claim.unknown):
             assert server is not None, f"the claim of {server_id} outlived it"
             if is_unfinished and not (server.move or claims.is_unheard(tx, host)):
@@ -186,7 +162,7 @@ class Reconciler:
         books, server = self._books, tx.get(Server, server_id)
         if server is None or _fault_of(server) != NO_GUEST or server.power != "absent":
             return
-        if server.task or server.move or server.left_on or holder_of_later_record(tx, None):
+        if server.task or server.move or server.left_on or any_unheard(tx):
             return
         copies = _unknown_copies(tx, server_id)
         if not copies:

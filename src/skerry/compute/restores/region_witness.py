@@ -10,6 +10,7 @@ from functools import partial
 
 from skerry.compute.site.settings import awaited_host, region_doubt, settings_of
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
+from skerry.models.archives import ArchiveHold, runs_of
 from skerry.models.hosts import KnownRevision
 from skerry.net.topology import Identity
 from skerry.runtime.errors import SkerryError
@@ -53,7 +54,7 @@ async def keep_region_told(homes: Homes) -> None:
                 # A later leader may have told it that much.
                 local = await homes.sync(TIMEOUT_S)
                 if seen >= (region_doubt(local, homes.site) or local.revision + 1):
-                    return homes.replica.admit_loss(f"{region} has seen revision {seen}", seen)
+                    return await admit_loss(homes, f"{region} has seen revision {seen}", seen)
                 if doubted_at:
                     await homes.write_now(partial(_end_doubt, homes.site))
                 may_be_behind = False
@@ -61,6 +62,13 @@ async def keep_region_told(homes: Homes) -> None:
                 await homes.write(region, _TELL, revision, TIMEOUT_S)
                 told = region, revision
         await asyncio.sleep(ASK_GAP_S if doubted_at else TELL_GAP_S)
+
+
+async def admit_loss(homes: Homes, evidence: str, seen: int = 0) -> None:
+    """If the site has gone on since, what it lost cannot be replayed, and its bills must say so."""
+    if not homes.local.row(ArchiveHold, homes.site):
+        await homes.write_now(lambda tx: tx.put(runs_of(tx, homes.site), forked_at=tx.revision))
+    homes.replica.admit_loss(evidence, seen)
 
 
 async def _ask(homes: Homes, region: str) -> int:

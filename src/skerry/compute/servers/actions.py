@@ -23,14 +23,12 @@ from skerry.compute.orders import (
     Snapshot,
     Unlock,
 )
-from skerry.compute.restores import keepsakes
-from skerry.compute.restores.adoption import require_not_forgotten
 from skerry.compute.server_groups import groups
 from skerry.compute.server_groups.restored_members import require_group_here
 from skerry.compute.servers import edits, history, image_properties, left_copies
 from skerry.compute.servers.lifecycle import DELETING, STATUS_AT_REST, STEPS, allowed_step
 from skerry.compute.site.hosts import require_not_working
-from skerry.compute.site.settings import require_current, require_heard
+from skerry.compute.site.settings import require_all_known, require_current, require_heard
 from skerry.compute.steps import (
     confirm,
     delete,
@@ -47,11 +45,13 @@ from skerry.directory import Caller
 from skerry.identity import Tokens
 from skerry.images import vouchers
 from skerry.mapper import Homes, Lagging, Procedure, Reader, Transaction, replace
+from skerry.models.archives import ArchiveDue
+from skerry.models.deletions import Deletion
 from skerry.models.directory import Image
-from skerry.models.hosts import Host, Stranded
+from skerry.models.hosts import Host, SiteSettings, Stranded
 from skerry.models.servers import GuestSetup, PastAction, Server, ServerFlavor, Shape
 from skerry.net.rpc import any_node
-from skerry.runtime.errors import Conflict, Forbidden, Invalid, NotFound
+from skerry.runtime.errors import Conflict, Forbidden, Invalid, NotFound, Unavailable
 
 
 class About(msgspec.Struct, frozen=True, array_like=True):
@@ -100,6 +100,8 @@ _RESCUES = ("evacuate", "rebuild", "hard_reboot")
 _KEEP_THE_SIZE = ("pause", "unpause", "suspend", "resume", "snapshot")
 # By then after a break, each host has been heard, or its servers are marked.
 ROLL_CALL_S = 4.5
+# A request for a server that is gone reads this many at most.
+DELETIONS_SEARCHED = 1000
 
 
 def no_such_server(server_id: str, revision: int | None = None) -> NotFound:
@@ -129,12 +131,23 @@ def _recorded_server(reader: Reader, caller: Caller, server_id: str) -> Server:
     """After a restore, it may be as the backup had it."""
     server = reader.get(Server, server_id)
     if server is None:
-        require_not_forgotten(reader, server_id)
+        _require_not_forgotten(reader, server_id)
     if server is None or not caller.has("reader", server.project_id):
         raise no_such_server(server_id, reader.revision)
     if server.group is not None and groups.is_deleted(reader, server.group):
         return replace(server, group=None)
     return server
+
+
+def _require_not_forgotten(reader: Reader, server_id: str) -> None:
+    """Before the answer that there is no such server."""
+    if settings := reader.last(SiteSettings):
+        try:
+            require_all_known(reader, settings.site)
+        except Unavailable:
+            latest = reader.query(Deletion).order_by("-number").limit(DELETIONS_SEARCHED)
+            if not any(server_id.encode() in deletion.server for deletion in latest):
+                raise
 
 
 class Actions:
@@ -167,15 +180,17 @@ class Actions:
         server = _recorded_server(tx, caller, act.server_id)
         # No later record could refuse these deletes.
         if not (isinstance(action, Delete) and (caller.is_admin or server.task == DELETING)):
-            is_edit = isinstance(action, Edit | Lock | Unlock | ResetState)
-            require_current(tx, server, is_admins_step=caller.is_admin and not is_edit)
+            require_current(tx, server)
         _check_rights(caller, server, action)
         if isinstance(action, Delete):
             server = engine.save(tx, self._books, delete.start(tx, server))
+            if server.status == "DELETED":
+                tx.put(ArchiveDue(site=server.site))
             return None if act.is_brief and server.status != "DELETED" else server
         if server.task == DELETING:
             raise Conflict(f"Instance {server.id} is being deleted. Nothing was done.")
         name = None
+        tx.put(ArchiveDue(site=server.site))
         match action:
             case Edit():
                 edits.check_is_enforced(tx, server, action)
@@ -192,8 +207,6 @@ class Actions:
         # An evacuation vouches anew, in case the image's region has no record of the launch's word.
         if act.has_stored_image or (isinstance(action, Evacuate) and server.has_stored_image):
             vouchers.note(tx, self._tokens, server, caller.user_id, act.token)
-        if isinstance(action, Edit | Lock | Unlock | Rebuild | Resize):
-            server = keepsakes.edited(tx, server)
         if name is not None:
             past = PastAction(name, act.request_id, caller.user_id, caller.project_id, tx.now_ms)
             if isinstance(action, Snapshot):

@@ -1,6 +1,5 @@
 """A server's action history. A server that is only created and deleted never writes one."""
 
-from skerry.compute import claims
 from skerry.compute.servers.lifecycle import STEPS
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.servers import History, PastAction, Server
@@ -34,29 +33,8 @@ def record_failure(tx: Transaction, server: Server, error: str) -> None:
             return _save(tx, server, tuple(actions))
 
 
-def take_back(tx: Transaction, server: Server, kept: tuple[PastAction, ...]) -> None:
-    """Add what its host has kept through a restore. That may be older than the backup, too.
-
-    A later account knows better how an action ended. The restored site has blamed the backup's
-    last one if it missed the guest on a host that the server had left.
-    """
-    held = actions_of(tx, server)
-    is_later = kept[-1].started_at > held[-1].started_at
-    merged: dict[tuple[str, str | int], PastAction] = {}
-    for each in (*held, *kept):
-        key = each.action, each.request_id or each.started_at
-        known = merged.setdefault(key, each)
-        if (is_later or known.error is None) and known.started_at == each.started_at:
-            merged[key] = each
-    actions = tuple(sorted(merged.values(), key=lambda each: each.started_at))[-MAX_ACTIONS:]
-    if actions != held:
-        tx.put(History(server_id=server.id, actions=actions))
-
-
 def _save(tx: Transaction, server: Server, actions: tuple[PastAction, ...]) -> None:
-    """Its hosts are sent it, for a restore."""
     tx.put(History(server_id=server.id, actions=actions))
-    claims.touch(tx, server)
 
 
 def forget(tx: Transaction, server: Server) -> None:

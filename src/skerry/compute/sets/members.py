@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from operator import attrgetter
 
+from skerry.compute.usage import lapses
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.directory import Flavor
 from skerry.models.server_sets import SetMember, Template, essence_of
@@ -19,13 +20,7 @@ def note(tx: Transaction, server: Server) -> None:
 def has_whole_history(reader: Reader, server: Server) -> bool:
     """Whether no restore can have taken an action out of a member's history."""
     row = reader.get(SetMember, server.in_set.id, server.id) if server.in_set else None
-    return row is not None and row.history_at == reader.restored_at
-
-
-def note_history(tx: Transaction, server: Server, is_whole: bool) -> None:
-    """At a restored site."""
-    if server.in_set and (row := tx.get(SetMember, server.in_set.id, server.id)):
-        tx.put(row, history_at=tx.restored_at if is_whole else 0)
+    return row is not None and lapses.has_lost_nothing_since(reader, row.history_at)
 
 
 def with_user_data(server: Server, user_data: str | None) -> Server:

@@ -24,7 +24,6 @@ from skerry.compute.launching import demands
 from skerry.compute.servers import history
 from skerry.compute.servers.lifecycle import DELETING
 from skerry.compute.sets import members, stand_ins, templates, user_data
-from skerry.compute.site.settings import holder_of_later_record
 from skerry.compute.steps.stage import is_awaited
 from skerry.directory.standing import awaited_for
 from skerry.mapper import Homes, Reader
@@ -129,7 +128,7 @@ class SetAtSite:
         if is_over and (marks := stand_ins.newly_marked(staying, self.wanted, unnoted)):
             return Plan("It is noting which servers stand in for others.", marks=tuple(marks))
         heard = [s for s in staying if not (self.wanted and self.is_silent(s))]
-        free = sorted(reversed([s for s in heard if self._is_unlocked(s)]), key=self._worth)
+        free = sorted(reversed([s for s in heard if not s.locked]), key=self._worth)
         if surplus := self._surplus(wish, heard, free):
             return Plan("It is deleting servers that it no longer needs.", deletes=surplus)
         if self.wanted and wish.template.hidden:
@@ -173,7 +172,7 @@ class SetAtSite:
         if any(s.in_set and s.in_set.changed == wish.changed for s in self.members):
             free = sorted(free, key=lambda s: s.status in _AT_REST and not self._is_broken(s))
         first = [s for s in free if self._is_dead(s)]
-        first += [s for s in reversed(heard) if s.id in spare and self._is_unlocked(s)]
+        first += [s for s in reversed(heard) if s.id in spare and not s.locked]
         return (*first, *(s for s in free if s not in first))[:count]
 
     def _roll(
@@ -271,7 +270,7 @@ class SetAtSite:
 
     def is_silent(self, server: Server) -> bool:
         is_on_one = bool(server.silent_host) and not self._is_fenced(server)
-        return is_on_one or self._is_in_doubt(server) or self._awaits_silent_host(server)
+        return is_on_one or self._awaits_silent_host(server)
 
     def _awaits_silent_host(self, server: Server) -> bool:
         held = claims_of(self._reader, server) if server.move else []
@@ -280,12 +279,6 @@ class SetAtSite:
     def _is_away(self, server: Server) -> bool:
         """One on a fenced host is deleted and replaced instead, unless it is locked."""
         return self.is_silent(server) or (server.locked and bool(server.silent_host))
-
-    def _is_in_doubt(self, server: Server) -> bool:
-        return holder_of_later_record(self._reader, server) is not None
-
-    def _is_unlocked(self, server: Server) -> bool:
-        return not (server.locked or self._is_in_doubt(server))
 
     def _is_serving(self, server: Server) -> bool:
         return is_active(server) and not self._is_fenced(server)

@@ -4,8 +4,6 @@ from contextlib import suppress
 
 from skerry.compute.limits import MAX_METADATA_ITEMS
 from skerry.compute.orders import AggregateChange
-from skerry.compute.restores import admin_changes
-from skerry.compute.restores.unheard_notes import require_notes_heard
 from skerry.compute.site import hosts, outlines
 from skerry.compute.site.admin_calls import (
     AdminCalls,
@@ -15,10 +13,11 @@ from skerry.compute.site.admin_calls import (
     read_at_regions,
 )
 from skerry.compute.site.host_admin import HostAdmin
-from skerry.compute.site.settings import require_all_known, unheard_hosts
+from skerry.compute.site.settings import require_all_known
 from skerry.directory import Caller
 from skerry.directory.copy import Copy
 from skerry.mapper import Homes, Procedure, Reader, Transaction, encode_record, replace
+from skerry.models.archives import ArchiveHold
 from skerry.models.hosts import NUMBERS_PER_SITE, Aggregate
 from skerry.net.topology import Group
 from skerry.runtime.errors import Conflict, Invalid, NotFound
@@ -101,19 +100,18 @@ def _not_found(number: int) -> NotFound:
     return NotFound(f"Aggregate {number} could not be found.")
 
 
-def _require_notes_heard(reader: Reader) -> None:
-    """A restored site has its later aggregates back only from its hosts."""
-    if unheard := unheard_hosts(reader):
-        require_all_known(reader, hosts.existing(reader, unheard[0]).site)
+def _require_replayed(reader: Reader) -> None:
+    if (hold := reader.last(ArchiveHold)) and hold.has_gone_back:
+        require_all_known(reader, hold.site)
 
 
 def _every(reader: Reader, _: None) -> list[Aggregate]:
-    _require_notes_heard(reader)
+    _require_replayed(reader)
     return reader.query(Aggregate).all()
 
 
 def _existing(reader: Reader, number: int) -> Aggregate:
-    _require_notes_heard(reader)
+    _require_replayed(reader)
     aggregate = reader.get(Aggregate, number)
     if aggregate is None:
         raise _not_found(number)
@@ -123,9 +121,7 @@ def _existing(reader: Reader, number: int) -> Aggregate:
 def _create(tx: Transaction, site: Group, name: str) -> Aggregate:
     if tx.query(Aggregate).count() >= MAX_AGGREGATES:
         raise Invalid(f"A site has at most {MAX_AGGREGATES} aggregates.")
-    _require_notes_heard(tx)
-    require_notes_heard(tx)
-    admin_changes.note_aggregate(tx, number := hosts.new_number(tx, site))
+    number = hosts.new_number(tx, site)
     return tx.add(Aggregate(id=number, name=name, site=site.name, created_at=tx.now_ms))
 
 
@@ -147,7 +143,6 @@ def _change(tx: Transaction, number: int, change: AggregateChange) -> Aggregate:
         raise Invalid(f"An aggregate has at most {MAX_METADATA_ITEMS} metadata items.")
     after = replace(before, name=change.name or before.name, hosts=tuple(members))
     after = tx.put(replace(after, metadata=metadata, updated_at=tx.now_ms))
-    admin_changes.note_aggregate(tx, number)
     aggregates = tx.query(Aggregate).all()
     has_grown = len(after.hosts) > len(before.hosts) or any(change.metadata.values())
     if has_grown and sum(len(encode_record(each)) for each in aggregates) > MAX_BYTES:
@@ -160,4 +155,3 @@ def _delete(tx: Transaction, number: int) -> None:
     if aggregate.hosts:
         raise Invalid(f"Aggregate {number} is not empty. Remove its hosts first.")
     tx.delete(aggregate)
-    admin_changes.note_aggregate(tx, number)

@@ -22,9 +22,9 @@ STUCK_AFTER_S = 120
 # The kind of finding for each state of a host's BMC.
 _SWITCHED_OFF = {"off": "switched_off", "on_again": "switched_off"}
 _NOT_FENCED = {"held": "fence_held", "failed": "fence_failed", "unfit": "bmc"}
-_HOLDS_KEYS_UP = (
-    "It is unheard since its site's restore, so launches with a new idempotency key get 503 there. "
-    "Start its agent, or remove it."
+_LEAVES_A_GAP = (
+    "It is unheard since its site's restore, so reports of usage that span the restore get 503. "
+    "Start its agent. If you remove it, that gap stays."
 )
 
 # None marks a step that found nothing, after which other work may run.
@@ -90,7 +90,7 @@ def _host(reader: Reader, host: Host, now_ms: int) -> Steps:
     elif host.fenced and host.guests:
         yield Finding("fenced", name, f"It is fenced with {host.guests} guests. Evacuate it.")
     elif is_declared_off(reader, host) and is_unheard(reader, name):
-        yield Finding("fenced", name, _HOLDS_KEYS_UP)
+        yield Finding("fenced", name, _LEAVES_A_GAP)
     elif not host.up and not host.fenced:
         cause = host.trouble or "Its agent is silent"
         yield Finding("down", name, f"{cause}, and it holds {host.guests} guests.")

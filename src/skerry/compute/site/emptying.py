@@ -7,7 +7,6 @@ import msgspec
 
 from skerry.compute import claims
 from skerry.compute.orders import Emptied, Outcome
-from skerry.compute.restores import admin_changes
 from skerry.compute.server_groups import groups
 from skerry.compute.servers import history
 from skerry.compute.servers.lifecycle import DELETING, STEPS
@@ -54,7 +53,7 @@ def drain(tx: Transaction, books: Books, batch: EmptyingOrder) -> Emptied:
             raise Conflict(f"{name} is down, so its guests cannot stop. Fence and evacuate it.")
         reconciled_settings(tx, host.site)
         if not (host.disabled and host.disabled_reason):
-            tx.put(admin_changes.set_disabled(tx, host, True, host.disabled_reason or "drained"))
+            tx.put(host, disabled=True, disabled_reason=host.disabled_reason or "drained")
 
     def migrate(server: Server) -> Server:
         moving = server.move

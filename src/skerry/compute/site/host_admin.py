@@ -20,7 +20,6 @@ from skerry.compute.orders import (
     Outcome,
     SettingsChange,
 )
-from skerry.compute.restores import admin_changes
 from skerry.compute.site import cross_check, emptying, hosts, overlaps, settings
 from skerry.compute.site.admin_calls import (
     AdminCalls,
@@ -35,6 +34,7 @@ from skerry.compute.steps.books import Books
 from skerry.directory import Caller
 from skerry.directory.copy import Copy
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
+from skerry.models.archives import ArchiveDue
 from skerry.models.hosts import NUMBERS_PER_SITE, Host, SiteSettings, uuid_of_number
 from skerry.models.servers import site_number_of
 from skerry.net.rpc import Method, nodes_and_operators
@@ -84,9 +84,12 @@ def serve_host_admin(
 ) -> None:
     def change(tx: Transaction, body: tuple[str, HostChange]) -> Host:
         name, wanted = body
+        if wanted.disabled is not None or not wanted.fenced:
+            settings.go_on(tx, site.name)
         if wanted.fenced and not wanted.gives_up_disks:
             sessions.check_liveness(tx, name)
         host = hosts.change(tx, books, name, wanted)
+        tx.put(ArchiveDue(site=site.name))
         if not host.up:
             sessions.reattach(host.name)
         return host
@@ -101,10 +104,14 @@ def serve_host_admin(
         sessions.check_liveness(tx, name)
         return host_identity.accept_disk(tx, name)
 
+    def remove(tx: Transaction, name: str) -> None:
+        hosts.remove(tx, name)
+        tx.put(ArchiveDue(site=site.name))
+
     def configure(tx: Transaction, change: SettingsChange) -> SiteSettings:
         if change.network is not None:
             overlaps.end_change(tx, site.name, change.network)
-        admin_changes.note_settings(tx, change)
+        tx.put(ArchiveDue(site=site.name))
         return settings.configure(tx, site, change)
 
     async def check(peer: Identity, ask: Signed[None]) -> list[Finding]:
@@ -127,7 +134,7 @@ def serve_host_admin(
     gate.write(EVACUATE, evacuate)
     gate.write(ACCEPT_DISK, accept_disk)
     gate.read(OUTCOME, lambda view, body: emptying.outcome(view, *body))
-    gate.write(REMOVE, hosts.remove)
+    gate.write(REMOVE, remove)
     gate.write(REMOVE_UNKNOWN, lambda tx, body: hosts.remove_unknown_guest(tx, books, *body))
     gate.write(CONFIGURE, configure)
     overlaps.serve_overlaps(gate, site)

@@ -9,7 +9,6 @@ from skerry.compute import claims
 from skerry.compute.agents.protocol import Greeting
 from skerry.compute.attachments.pins.books import note_layout
 from skerry.compute.orders import HostChange, HostDetail, HostSpec
-from skerry.compute.restores import admin_changes
 from skerry.compute.server_groups import groups
 from skerry.compute.site import silence
 from skerry.compute.site.settings import may_hide_guests, next_serial, region_doubt, settings_of
@@ -18,6 +17,7 @@ from skerry.compute.steps.books import Books
 from skerry.compute.steps.stage import is_awaited
 from skerry.compute.usage import lapses
 from skerry.mapper import Homes, Reader, Transaction, replace
+from skerry.models.archives import NamedHost
 from skerry.models.far_ports import TunnelKey, key_of
 from skerry.models.fencing import Bmc
 from skerry.models.filters import KEY_SIZES
@@ -76,8 +76,6 @@ def register(tx: Transaction, site: Group, specs: Sequence[HostSpec]) -> list[Ho
                 # It may be new only because the site's disks have gone back.
                 doubted_at=tx.revision if region_doubt(tx, site.name) else 0,
             )
-            new = admin_changes.as_last_set(tx, new)
-            admin_changes.note_joining(tx, spec.name)
             host = tx.add(replace(new, tombstones=_revive_tombstones(tx, spec.name)))
         told = replace(host, real_guests=spec.real_guests, hypervisor=spec.hypervisor)
         told = replace(told, physical=spec.shape, ip=spec.ip or host.ip)
@@ -103,7 +101,7 @@ def expect(tx: Transaction, site: Group, enrolled: list[HostSpec]) -> None:
     """Add the hosts that a restored site has forgotten, so that it waits for them too."""
     register(tx, site, [spec for spec in enrolled if tx.row(Host, spec.name) is None])
     for spec in enrolled:
-        admin_changes.note_enrolled(tx, spec.name)
+        tx.put(NamedHost(name=spec.name))
 
 
 def _revive_tombstones(tx: Transaction, host: str) -> int:
@@ -144,7 +142,8 @@ def detail(reader: Reader, wanted: str) -> HostDetail:
 def change(tx: Transaction, books: Books, name: str, wanted: HostChange) -> Host:
     host = existing(tx, name)
     if wanted.disabled is not None:
-        host = admin_changes.set_disabled(tx, host, wanted.disabled, wanted.disabled_reason)
+        reason = wanted.disabled_reason if wanted.disabled else None
+        host = replace(host, disabled=wanted.disabled, disabled_reason=reason)
     if wanted.disabled is False:
         host = replace(host, failed_boots=0, boot_error=None)
     if host.fenced and wanted.fenced is False:
@@ -158,7 +157,6 @@ def change(tx: Transaction, books: Books, name: str, wanted: HostChange) -> Host
         is_up = host.up and (wanted.fenced or not host.fenced)
         host = replace(host, fenced=wanted.fenced, up=is_up, fenced_restore=tx.restored_at)
         host = replace(host, gives_up_disks=wanted.fenced and wanted.gives_up_disks)
-        admin_changes.note_fence(tx, name, wanted.fenced)
     silence.put_host(tx, host)
     if wanted.fenced:
         write_off_tasks(tx, books, name)
@@ -208,8 +206,6 @@ def remove(tx: Transaction, name: str) -> None:
             "may not be empty. Nothing was done. Start its agent, or make sure that it is off and "
             "fence it."
         )
-    if claims.is_unheard(tx, name):
-        silence.mark_all_soon(tx)
     for tombstone in tx.query(Claim).where(host=name).all():
         assert tombstone.guest is not None
         tx.delete(tombstone)
@@ -219,11 +215,10 @@ def remove(tx: Transaction, name: str) -> None:
         tx.put(replace(left, evacuated_at=tombstone.evacuated_at, is_blind=tombstone.is_blind))
     for aggregate in tx.query(Aggregate).keep(lambda found: name in found.hosts).all():
         tx.put(replace(aggregate, hosts=tuple(h for h in aggregate.hosts if h != name)))
-        admin_changes.note_aggregate(tx, aggregate.id)
-    admin_changes.note_removal(tx, name)
     if bmc := tx.get(Bmc, name):
         tx.delete(bmc)
     tx.delete(HostImages(host=name))
+    tx.delete(NamedHost(name=name))
     tx.delete(TunnelKey(host=name, key=b""))
     tx.delete(HostLayout(host=name, layout=Layout(())))
     lapses.note_short(tx, host)

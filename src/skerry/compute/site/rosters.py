@@ -10,7 +10,6 @@ from skerry.compute.site.hosts import expect
 from skerry.compute.site.settings import region_doubt
 from skerry.directory import Caller
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
-from skerry.models.deletions import AdminChange
 from skerry.models.hosts import Host, SiteSettings
 from skerry.models.restores import Briefed, HeardRestore
 from skerry.models.rosters import Roster
@@ -112,7 +111,6 @@ def keep_roster_told(homes: Homes) -> None:
     homes.while_leading(tell)
     if not homes.is_worker:
         homes.watch(SiteSettings, lambda _: changed.set())
-        homes.watch(AdminChange, lambda _: changed.set())
         homes.watch(HeardRestore, lambda _: changed.set())
         on_new_region(homes, changed.set)
 

@@ -2,7 +2,6 @@
 
 import asyncio
 from functools import partial
-from typing import Any
 
 from msgspec.structs import asdict
 
@@ -10,10 +9,10 @@ from skerry.compute import claims
 from skerry.compute.attachments.addresses.network import change_network, network_of
 from skerry.compute.attachments.pins import books as pins
 from skerry.compute.orders import SettingsChange
-from skerry.mapper import Lagging, Reader, Transaction, replace
+from skerry.mapper import Lagging, Reader, Transaction, leap, replace
+from skerry.models.archives import ArchiveHold, runs_of
 from skerry.models.hosts import Host, SiteSettings
 from skerry.models.servers import Server
-from skerry.models.usage import Lapse
 from skerry.net.topology import Group
 from skerry.recovery import Resource
 from skerry.runtime import Clock
@@ -24,7 +23,7 @@ MAX_RATIO = 64.0
 MAX_CONFIRM_AFTER_S = 365 * 86_400
 # After a power cut or a restore, changes wait this long, in which an agent that runs reconnects.
 AGENTS_RETURN_MS = 5000
-_ITS_REGION = "its region"
+_ITS_REGION, _ITS_ARCHIVE = "its region", "its newest archive"
 RETRY_S = 0.2
 SERVERS = Resource("servers")
 
@@ -37,6 +36,8 @@ def unheard_hosts(reader: Reader) -> list[str]:
     """Those that may run guests that a restored backup does not know, and have not said so yet."""
     if not SERVERS.is_pending(reader):
         return []
+    if (hold := reader.last(ArchiveHold)) and hold.has_gone_back:
+        return [*hold.awaited] or [f"{_ITS_ARCHIVE}{hold.holder and f', at {hold.holder}'}"]
     silent = (host for host in reader.query(Host) if claims.is_unheard(reader, host.name))
     return [host.name for host in silent if not claims.is_declared_off(reader, host)]
 
@@ -124,38 +125,47 @@ def require_heard(tx: Transaction, server: Server, takes_more: bool = False) -> 
     reconciled_settings(tx, server.site, takes_more)
 
 
-def require_current(reader: Reader, server: Server, is_admins_step: bool = False) -> None:
-    """Before its record is shown, edited or given as a reason. A host may keep a later one.
+def require_current(reader: Reader, server: Server) -> None:
+    """Before its record is shown, edited or given as a reason. An archive may have a later one.
 
-    One whose guest does not run where it is recorded may have moved to any host. An admin's step
-    heeds no lock, and so need not wait for a fenced host's record.
+    One whose guest does not run where it is recorded may have moved to any host.
     """
     if reader.restored_at:
         _require_own_hosts_heard(reader, server)
-        if server.power != "running" and (hosts := unheard_hosts(reader)):
+        if (server.power != "running" or has_gone_back(reader)) and (
+            hosts := unheard_hosts(reader)
+        ):
             raise _unless_soon(reader, server.site, _not_heard(server.site, hosts[0]))
-        if not is_admins_step and (host := holder_of_later_record(reader, server)):
-            raise only_fenced(server.site, host)
 
 
-def holder_of_later_record(reader: Reader, server: Server | None) -> str | None:
-    """A host that may know more of that server than the restored site. A fence says only that a
-    host is off. For a server with no record, or whose guest was not found, any host may."""
-    if not reader.restored_at:
-        return None
-    if server is None or _was_not_found(reader, server):
-        names = tuple(host.name for host in reader.query(Host))
-    else:
-        names = claims.hosts_of(server)
+def has_gone_back(reader: Reader) -> bool:
+    """And has yet to compare its hosts' archives."""
+    return (hold := reader.last(ArchiveHold)) is not None and hold.has_gone_back
+
+
+def any_unheard(reader: Reader) -> str | None:
+    """A host, even a fenced one, that may have guests which the restored site does not know."""
+    names = (host.name for host in reader.query(Host)) if reader.restored_at else ()
     return next(filter(partial(claims.is_unheard, reader), names), None)
 
 
-def _was_not_found(reader: Reader, server: Server) -> bool:
-    """It is older than the restore, has had no step since, and has no guest where it should."""
-    if server.power != "absent" or server.generation > reader.restored_at:
-        return False
-    lapse = reader.get(Lapse, reader.restored_at)
-    return lapse is None or server.created_at <= lapse.until_ms
+def has_heard_a_host(reader: Reader) -> bool:
+    """Since its last power cut."""
+    return any(not (host.fenced or _is_doubted(reader, host)) for host in reader.query(Host))
+
+
+def go_on(tx: Transaction, site: str) -> None:
+    """Before a change that a replay would drop. From then on, no earlier archive is replayed."""
+    if (hold := tx.get(ArchiveHold, site)) is None:
+        return
+    if hold.has_gone_back:
+        raise _unless_soon(tx, site, _not_heard(site, unheard_hosts(tx)[0]))
+    if doubted := doubted_hosts(tx, site):
+        is_alone = region_doubt(tx, site) and not has_heard_a_host(tx)
+        if is_alone or _has_just_returned(tx.now_ms, settings_of(tx, site)):
+            raise _unless_soon(tx, site, _not_back(site, doubted[0]))
+    tx.delete(hold)
+    tx.put(runs_of(tx, site), went_on_at=leap(tx.now_ms / 1000, max(hold.rank[0], tx.revision)))
 
 
 def stays_current(reader: Reader, server: Server) -> bool:
@@ -167,7 +177,7 @@ def stays_current(reader: Reader, server: Server) -> bool:
 
 
 def _require_own_hosts_heard(reader: Reader, server: Server) -> None:
-    if reader.restored_at:
+    if reader.restored_at and not has_gone_back(reader):
         for name in filter(partial(claims.is_unheard, reader), claims.hosts_of(server)):
             if not claims.is_declared_off(reader, claims.host_named(reader, name)):
                 raise _unless_soon(reader, server.site, _not_heard(server.site, name))
@@ -219,17 +229,16 @@ def _not_heard(site: str, host: str) -> Unavailable:
     return Unavailable(
         f"{site} was restored from a backup and has yet to hear which guests one of its hosts "
         "runs. Nothing was done.",
-        for_admins=f"Start the agent of {host}, or fence the host.",
+        for_admins=_advice(site, host),
     )
 
 
-def only_fenced(site: str, host: str) -> Unavailable:
-    return Unavailable(
-        f"{site} was restored from a backup, and a host which is fenced may have a later record "
-        "of this server. Nothing was done.",
-        for_admins=f"Start the agent of {host}, or give its records up: "
-        "evacuate the host and remove it.",
-    )
+def _advice(site: str, awaited: str) -> str:
+    if awaited == _ITS_ARCHIVE:
+        return "It is replaying its archive."
+    if awaited.startswith(_ITS_ARCHIVE):
+        return f"It cannot use {awaited}. Run `skerry group restore {site}`, or fence that host."
+    return f"Start the agent of {awaited}, or fence it. If it is fenced, add --give-up-disks."
 
 
 def _not_back(site: str, host: str) -> Unavailable:
@@ -245,15 +254,6 @@ def _not_back(site: str, host: str) -> Unavailable:
 def next_serial(tx: Transaction, site: str) -> int:
     settings = settings_of(tx, site)
     return tx.put(replace(settings, last_serial=settings.last_serial + 1)).last_serial
-
-
-def take_back(tx: Transaction, site: str, name: str, value: float) -> None:
-    """One that a restore has undone. The servers that were in its way then may be here still."""
-    before = settings_of(tx, site)
-    given: dict[str, Any] = {name: value if name.endswith("_ratio") else int(value)}
-    after = tx.put(_changed(before, SettingsChange(**given)))
-    for host in tx.query(Host).all() if after.ratios != before.ratios else ():
-        tx.put(host, capacity=host.capacity_at(after.ratios))
 
 
 def _changed(before: SiteSettings, change: SettingsChange) -> SiteSettings:

@@ -3,8 +3,6 @@
 It is written on each server, so that every listing and every poll shows it too. A server has that
 mark exactly while its host is down, or has missed the site's return from a break. Whatever changes
 that, or a server's host, writes the marks in the same transaction. Any that do not fit follow.
-
-A restored site marks in the same way each server of which a fenced host may know more.
 """
 
 import asyncio
@@ -12,10 +10,9 @@ from functools import partial
 
 from skerry.compute import claims
 from skerry.compute.servers.lifecycle import DELETING
-from skerry.compute.site.settings import holder_of_later_record
+from skerry.compute.site.settings import any_unheard
 from skerry.mapper import Homes, Reader, Transaction, replace
 from skerry.models.hosts import Claim, HalfDeleted, Host, QuietHost, UnmarkedHost
-from skerry.models.restores import UNHEARD_HOST
 from skerry.models.servers import Server
 from skerry.runtime.errors import SkerryError
 
@@ -33,21 +30,9 @@ def put_host(tx: Transaction, host: Host) -> Host:
     """For any change that may take it up or down."""
     old = claims.host_named(tx, host.name)
     host = tx.put(host)
-    changes_doubts = _restores_of(old) != _restores_of(host) and any(
-        _is_passed_over(each) for each in (old, *tx.query(Host))
-    )
-    if changes_doubts:
-        mark_all_soon(tx)
-    if changes_doubts or host.up != old.up:
+    if host.up != old.up:
         mark_servers(tx, host.name)
     return host
-
-
-def mark_all_soon(tx: Transaction) -> None:
-    """A server whose guest was not found, on whatever host, may have moved to an unheard one."""
-    for host in tx.query(Host).all():
-        if host.guests:
-            tx.put(UnmarkedHost(name=host.name))
 
 
 def mark_servers(tx: Transaction, name: str) -> None:
@@ -66,8 +51,10 @@ def mark_servers(tx: Transaction, name: str) -> None:
 
 def finish_marking(homes: Homes) -> None:
     async def run() -> None:
-        # A leader of an older version may have left a host's servers unmarked.
-        names = [host.name for host in homes.local.query(Host) if host.guests and not host.up]
+        # A leader of an older version may have left a host's servers unmarked, and one of 0.8.0
+        # marked others while a restored site had a host to hear.
+        looks_at_all = any_unheard(homes.local) is not None
+        names = [h.name for h in homes.local.query(Host) if h.guests and (looks_at_all or not h.up)]
         while True:
             has_news.clear()
             names = names or [each.name for each in homes.local.query(UnmarkedHost)]
@@ -88,17 +75,5 @@ def finish_marking(homes: Homes) -> None:
 def mark_of(reader: Reader, server: Server) -> str | None:
     if (host := reader.get(Host, server.host) if server.host else None) is None:
         return None
-    holder = holder_of_later_record(reader, server) if reader.restored_at else None
-    if holder and _is_passed_over(claims.host_named(reader, holder)):
-        return UNHEARD_HOST
     quiet = reader.get(QuietHost, host.name)
     return host.name if not host.up or (quiet and quiet.hides_power) else None
-
-
-def _is_passed_over(host: Host) -> bool:
-    """It has had a fence since a restore, so listings may go on, but it is still unheard."""
-    return host.reconciled_restore < host.fenced_restore
-
-
-def _restores_of(host: Host) -> tuple[int, int]:
-    return host.reconciled_restore, host.fenced_restore

@@ -6,13 +6,12 @@ It goes back to a disk of its own if one is within reach, and is otherwise built
 from contextlib import suppress
 
 from skerry.compute import claims
-from skerry.compute.restores import survivors
 from skerry.compute.server_groups import groups
 from skerry.compute.server_groups.restored_members import require_group_here
 from skerry.compute.servers import left_copies
 from skerry.compute.servers.lifecycle import allowed_step
 from skerry.compute.site.settings import require_heard
-from skerry.compute.steps import boot, confirm, delete, found, power, rebuild, revert
+from skerry.compute.steps import boot, confirm, found, power, rebuild, revert
 from skerry.compute.steps.books import Books
 from skerry.compute.steps.stage import settled, starting
 from skerry.mapper import Transaction, replace
@@ -32,8 +31,6 @@ def start(
                 f"Instance {server.id} still has its disk on {holder.name}, whose fence is older "
                 "than its site's restore. Nothing was done. Lift that fence, or give it again."
             )
-    if _was_deleted_before_a_restore(tx, server):
-        return delete.start(tx, server)
     if move and not claims.host_named(tx, move.source).fenced:
         check_named_host(server, named_host, move.source)
         return revert.start(tx, books, server)
@@ -84,16 +81,6 @@ def check_named_host(server: Server, named_host: str | None, holder: str) -> Non
             f"Instance {server.id} still has its disk on {holder}. Nothing was done. "
             "Name that host or none."
         )
-
-
-def _was_deleted_before_a_restore(tx: Transaction, server: Server) -> bool:
-    """Its host was removed later, and the restored site could not remove it again by itself.
-
-    The record is the backup's, as that host is unheard. The evacuation gives its disk up anyway.
-    """
-    if server.host is None or server.move or not claims.is_unheard(tx, server.host):
-        return False
-    return survivors.was_deleted(tx, server.host, server.id)
 
 
 def _host_for_its_group(tx: Transaction, books: Books, server: Server) -> Host | None:

@@ -1,92 +1,83 @@
-"""The periods that restores made a site forget, and whether hosts have given all their use back.
+"""The periods in which a site went back, and whether it may have forgotten some use of them.
 
-One that may lack some is a gap, which no report passes over (journal/design/usage-gaps.md).
+Such a one is a gap, which no report passes over (journal/design/usage-gaps.md).
 """
 
-from itertools import chain
-
-from skerry.compute.usage.sums import DAY_MS, ROWS_A_TRANSACTION
-from skerry.mapper import Homes, Reader, Transaction
-from skerry.models.deletions import Deletion, RecalledDelete
-from skerry.models.hosts import Host
-from skerry.models.plans import Share
-from skerry.models.ports import FloatingRow, PortRow
+from skerry.compute import claims
+from skerry.compute.agents.protocol import Inventory
+from skerry.mapper import Reader, Transaction
+from skerry.models.deletions import Deletion
+from skerry.models.hosts import Claim, Host
 from skerry.models.servers import Server
-from skerry.models.usage import EndedUse, Lapse
-
-# For so long after the latest restore, a host that returns can still close a gap.
-OPEN_FOR_MS = 31 * DAY_MS
+from skerry.models.usage import Lapse
+from skerry.runtime.release import FORMAT
 
 
 def note_restore(tx: Transaction) -> None:
     """Before a leader's first write, while the records are still the backup's."""
     if not tx.restored_at or tx.row(Lapse, tx.restored_at):
         return
-    known = [(0, server.updated_at) for server in tx.query(Server)]
+    known = [server.updated_at for server in tx.query(Server)]
     if deletion := tx.last(Deletion):
-        known.append((deletion.revision, deletion.at_ms))
+        known.append(deletion.at_ms)
     if earlier := tx.last(Lapse):
-        known.append((earlier.restored_at, earlier.until_ms))
-    after, since_ms = map(max, zip((0, 0), *known, strict=True))
-    since_ms, until_ms = sorted((since_ms, tx.now_ms))
-    lapse = Lapse(restored_at=tx.restored_at, after=after, since_ms=since_ms, until_ms=until_ms)
-    # A deletion leaves no row of its own, but changes its project's count.
-    rows = chain(tx.query(Share), tx.query(PortRow), tx.query(FloatingRow))
-    tx.put(lapse, ports_after=max((row.revision for row in rows), default=0))
+        known.append(earlier.until_ms)
+    since_ms, until_ms = sorted((max(known, default=0), tx.now_ms))
+    tx.put(Lapse(restored_at=tx.restored_at, after=0, since_ms=since_ms, until_ms=until_ms))
+
+
+def settle(tx: Transaction, reached: int, is_whole: bool) -> None:
+    """Once it has compared the archives. A site that has never had a host has had no use."""
+    lapse = tx.get(Lapse, tx.restored_at)
+    assert lapse is not None
+    is_short = not is_whole and tx.last(Host) is not None
+    tx.put(lapse, after=reached, is_short=is_short, is_archived=is_whole)
+
+
+def note_inventory(tx: Transaction, host: Host, inventory: Inventory) -> None:
+    """Before a host's guests are first compared with their claims."""
+    lapse = tx.query(Lapse).where(restored_at__gt=host.reconciled_restore).first()
+    if lapse is None or lapse.is_short:
+        return
+    was_left_out = claims.is_declared_off(tx, host) or host.format < FORMAT
+    has_seen_more = was_left_out and lapse.after < inventory.dated_at < lapse.restored_at
+    if host.accepted_at or has_seen_more or _is_ahead(tx, inventory):
+        note_short(tx, host)
+
+
+def _is_ahead(reader: Reader, inventory: Inventory) -> bool:
+    """Whether its host has obeyed an order that the site does not know."""
+    found = {guest.server_id: guest for guest in inventory.guests}
+    for claim in reader.query(Claim).where(host=inventory.host):
+        guest, server = found.pop(claim.server_id, None), reader.get(Server, claim.server_id)
+        if guest and claim.guest and guest.generation > claim.guest.generation:
+            return True
+        is_at_rest = server and not (server.task or server.move or claim.tombstone or claim.unknown)
+        if guest is None and server and is_at_rest and server.power != "absent":
+            return True
+    return bool(found)
 
 
 def note_short(tx: Transaction, host: Host) -> None:
-    """That host cannot tell all that was used in the lapses since it was last heard."""
+    """The site may lack some of what was used there since that host was last heard."""
     for lapse in tx.query(Lapse).where(restored_at__gt=host.reconciled_restore).all():
         if not lapse.is_short:
             tx.put(lapse, is_short=True)
 
 
-def note_untold(tx: Transaction, since_ms: int, until_ms: int) -> None:
-    """Nobody knows which flavors some server had between those times."""
-    for lapse in _within(tx, since_ms, until_ms):
-        tx.put(lapse, is_short=True)
-
-
-def first_after(reader: Reader, revision: int) -> Lapse | None:
-    return reader.query(Lapse).where(restored_at__gt=revision).first()
-
-
-def that_lost(reader: Reader, revision: int) -> Lapse | None:
-    lapse = first_after(reader, revision)
-    return lapse if lapse and lapse.after < revision else None
+def has_lost_nothing_since(reader: Reader, epoch: int) -> bool:
+    later = reader.query(Lapse).where(restored_at__gt=epoch)
+    return all(lapse.is_archived and not lapse.is_short for lapse in later)
 
 
 def gaps(reader: Reader, start_ms: int, end_ms: int) -> list[tuple[int, int]]:
     return [
         (lapse.since_ms, lapse.until_ms)
-        for lapse in _within(reader, start_ms, end_ms)
-        if lapse.is_short
-        or any(host.reconciled_restore < lapse.restored_at for host in reader.query(Host))
+        for lapse in reader.query(Lapse)
+        if lapse.since_ms < end_ms
+        and start_ms < lapse.until_ms
+        and (
+            lapse.is_short
+            or any(host.reconciled_restore < lapse.restored_at for host in reader.query(Host))
+        )
     ]
-
-
-async def close_old(homes: Homes) -> None:
-    is_due = True
-    while is_due and homes.local.last(EndedUse):
-        is_due = await homes.write_now(_close_some)
-
-
-def _close_some(tx: Transaction) -> bool:
-    lapses = tx.query(Lapse).all()
-    if any(tx.now_ms < lapse.until_ms + OPEN_FOR_MS for lapse in lapses):
-        return False
-    for lapse in lapses:
-        if lapse.is_open:
-            tx.put(lapse, is_open=False)
-    is_any_unheard = any(host.reconciled_restore < tx.restored_at for host in tx.query(Host))
-    for ended in tx.query(EndedUse).limit(ROWS_A_TRANSACTION).all():
-        tx.delete(ended)
-        if is_any_unheard:  # That host may yet show an old copy of its guest.
-            tx.put(RecalledDelete(server_id=ended.server_id))
-    return True
-
-
-def _within(reader: Reader, start_ms: int, end_ms: int) -> list[Lapse]:
-    lapses = reader.query(Lapse)
-    return [lapse for lapse in lapses if lapse.since_ms < end_ms and start_ms < lapse.until_ms]

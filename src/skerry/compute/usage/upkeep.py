@@ -3,12 +3,12 @@
 import asyncio
 from collections.abc import Iterator
 
-from skerry.compute.usage import lapses, sums, telling, users
+from skerry.compute.usage import sums, telling, users
 from skerry.mapper import Homes, Reader, decode_record
 from skerry.mapper.large_tables import resumable
 from skerry.models.restores import HeardRestore
 from skerry.models.servers import Server
-from skerry.models.usage import EndedUse, UsageSum, UsedSpan
+from skerry.models.usage import UsageSum, UsedSpan
 
 ROUND_S = 2.0
 # Changes to servers between two looks for surplus spans. Each makes one span at most.
@@ -47,7 +47,6 @@ class UsageUpkeep:
                     self._changes = 0
                 if now() >= lengthen_at:
                     await sums.lengthen_old_periods(homes)
-                    await lapses.close_old(homes)
                     lengthen_at = now() + LENGTHEN_EVERY_S
             await asyncio.sleep(ROUND_S)
 
@@ -60,12 +59,8 @@ class UsageUpkeep:
     async def _follow_servers(self) -> None:
         homes = self._homes
         changes = homes.stored_changes(Server, self._revision)
-        # Hosts give back the use of servers that have no record.
-        is_recalled = (
-            homes.local.restored_at and homes.stored_changes(EndedUse, self._revision) != []
-        )
         self._revision = homes.local.revision
-        if changes is None or is_recalled:
+        if changes is None:
             projects = _all_projects(homes.local)
             self._changes += CHANGES_A_LOOK * bool(homes.local.last(UsedSpan))
         else:

@@ -31,7 +31,6 @@ from skerry.listing.endpoint.mirror import Mirror
 from skerry.listing.endpoint.plans import Route, plan_of, route_of
 from skerry.listing.endpoint.sources import Sources, Wanted
 from skerry.listing.protocol import (
-    MAY_LACK_SERVERS,
     SITE_PAGE,
     SUMMARIES,
     Codec,
@@ -86,13 +85,8 @@ class SiteListing:
         tokens: Tokens,
         disk: Disk | None = None,
         lacks_servers: Callable[[Reader], bool] = lambda _: False,
-        unheard_host: Callable[[Reader], str | None] = lambda _: None,
     ) -> None:
-        """`lacks_servers` holds while a restored site waits for its hosts to bring some back.
-
-        It does not wait for a fenced one, which `unheard_host` still gives.
-        """
-        self._unheard_host: Callable[[], str | None] = lambda: unheard_host(homes.local)
+        """`lacks_servers` holds while a restored site waits for its hosts to bring some back."""
         self._lacks_servers: Callable[[], bool] = lambda: lacks_servers(homes.local)
         self._rpc, self._topology, self._tokens = homes.rpc, homes.topology, tokens
         self._clock, self._counts = homes.runtime.clock, homes.runtime.counts
@@ -110,7 +104,7 @@ class SiteListing:
         self._markers = Markers(homes, tokens, self._mirror, self._sources.look_up)
         homes.rpc.serve(SITE_PAGE, self._serve_site_page, any_node)
         if not homes.is_worker:
-            Feed(homes, self._mirror, self._publisher, self._lacks_servers, self._unheard_host)
+            Feed(homes, self._mirror, self._publisher, self._lacks_servers)
 
     def fleet(
         self, caller: Caller, complete: bool = False, showing: Showing = AS_STORED
@@ -138,8 +132,6 @@ class SiteListing:
                 page = await self._page_with_own_writes(caller, query, start, filters, showing)
             if (lacked_servers or self._lacks_servers()) and query.site in (None, self._rpc.site):
                 page = self._of_restored_site(page, query, showing)
-            if query.complete and query.site in (None, self._rpc.site) and self._unheard_host():
-                raise Unavailable(MAY_LACK_SERVERS.format(self._rpc.site))
             if names := page.freshness.unavailable_sites:
                 self._counts["listing_partial_pages"] += 1
                 if why := await self._why_refused(caller, page, query, filters, showing):
@@ -406,7 +398,7 @@ class SiteListing:
         sought = Sought(query, self._check(query), request.after, query.limit)
         if not await self._mirror.refresh(query=query):
             raise Elsewhere(f"{self._rpc.name} cannot reach a majority of its site.")
-        if self._lacks_servers() or (query.complete and self._unheard_host()):
+        if self._lacks_servers():
             raise Unavailable(f"{self._rpc.site} was restored, and may lack some of its servers.")
         found = await self._mirror.search(sought)
         sent, packed = first_that_fit(found.rows, self._codec.pack_servers)

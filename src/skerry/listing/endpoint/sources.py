@@ -43,7 +43,6 @@ from skerry.listing.polling.fleet_time import FleetTime
 from skerry.listing.polling.polls import SITE_RETIRED
 from skerry.listing.protocol import (
     LOOK_UP,
-    MAY_LACK_SERVERS,
     POLL,
     POLL_TRIP_S,
     SITE_PAGE,
@@ -310,10 +309,6 @@ class Sources:
                 f"Cannot list servers: {answered.answer.index} is catching up with the other "
                 "listing indexes, and would leave some out. Try again shortly, or at another site."
             )
-        for number in answered.answer.unheard_sites if answered else ():
-            if (sites & ~self._own) >> number & 1:
-                site = self._homes.topology.site_by_number(number)
-                raise Unavailable(MAY_LACK_SERVERS.format(site.name if site else "A site"))
         if answered:
             notes = self._standing_notes(notes, answered.copy)
             notes = _with_deletions(notes, answered.copy) if query.with_deleted else notes

@@ -52,7 +52,6 @@ from skerry.listing.query import BOUND_MS, ListQuery, SiteSummary
 from skerry.listing.rounds import BOUND_S, DOUBTED_S
 from skerry.mapper import Homes
 from skerry.mapper.ages import MAX_DRIFT, at_most_ms
-from skerry.models.restores import UNHEARD_HOST
 from skerry.models.servers import site_number_of
 from skerry.net.rpc import any_node, nodes_and_operators
 from skerry.net.topology import Identity, IndexPart
@@ -268,9 +267,6 @@ class RegionListing:
         ages = _date(dated, arrived_at, standing)
         answer = Answer(self._rpc.name, standing.is_behind, ages, b"", found.is_all)
         answer.unsure_for_s = standing.unsure_for_s
-        if query.complete:
-            unheard = (c for c in self.index.copies.values() if UNHEARD_HOST in (c.hosts or ()))
-            answer.unheard_sites = tuple(copy.number for copy in unheard)
         answer.wall = self._clock.wall() - (self._clock.monotonic() - arrived_at)
         if request.held_digest is not None:
             answer.digest = _digest(found.rows)

@@ -17,7 +17,6 @@ from skerry.listing.protocol import SUBSCRIBE, UNSUBSCRIBE, Subscribe, Subscribe
 from skerry.listing.routes import index_nodes
 from skerry.listing.streams.publisher import Publisher
 from skerry.mapper import Homes
-from skerry.models.restores import UNHEARD_HOST
 from skerry.net.topology import Identity, IndexPart
 from skerry.runtime.errors import Overloaded
 
@@ -36,9 +35,8 @@ class Feed:
         mirror: Mirror,
         publisher: Publisher,
         lacks_servers: Callable[[], bool],
-        unheard_host: Callable[[], str | None],
     ) -> None:
-        self._lacks_servers, self._unheard_host = lacks_servers, unheard_host
+        self._lacks_servers = lacks_servers
         self._homes, self._changes, rpc = homes, 0, homes.rpc
         self._clock, self._mirror, self._publisher = rpc.runtime.clock, mirror, publisher
         # Each part of the index that is being fed has its own collector, and so its own beat.
@@ -69,11 +67,9 @@ class Feed:
             revision = copy.revision
             is_due = now > self._hosts_read_at + READ_HOSTS_EVERY_S
             if self._lacks_servers():
-                self._hosts_read_at = -math.inf  # Its next push must say if any is still unheard.
+                self._hosts_read_at = -math.inf  # Its next push must have its hosts as they are.
             elif is_due and copy.revision != self._hosts_revision:
                 copy.hosts = self._mirror.read_hosts()
-                if self._unheard_host():
-                    copy.hosts[UNHEARD_HOST] = "UNKNOWN"
                 self._hosts_read_at, self._hosts_revision = now, copy.revision
             self._publisher.publish([copy] if is_fresh and not self._lacks_servers() else [], part)
             await self._keep_up(rounds.until_next(self._beat_at[part], self._clock.monotonic()))

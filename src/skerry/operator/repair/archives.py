@@ -1,28 +1,49 @@
 """Finding the newest state that a site's hosts and surviving replicas still have."""
 
-from contextlib import suppress
-
 from msgspec.structs import replace
 
-from skerry.archive.offers import CALL_TIMEOUT_S, OFFERS, READ, Offer, Read
+from skerry.archive.offers import Heard, Offer, download, hear
 from skerry.archive.pieces import Opener
 from skerry.archive.replay import replay
+from skerry.compute.site.host_admin import HostAdmin
+from skerry.models.archives import ArchiveHold
 from skerry.net.topology import Group
 from skerry.operator.repair.crew import Crew, listed
-from skerry.runtime.errors import Conflict, Invalid, SkerryError
+from skerry.runtime.errors import Conflict, Invalid
 from skerry.store.frames import SALT_BYTES, Damaged
 from skerry.store.interface import Status
 from skerry.store.operations import salvage_backup
 from skerry.store.snapshot import Snapshot, read_head
-
-# By each agent's name: the node that it polls, and its offer.
-Heard = dict[str, tuple[str, Offer]]
+from skerry.store.tables import WENT_BACK_FROM
 
 
 async def newest_backup(
     crew: Crew, site: Group, statuses: list[Status], given_up: tuple[str, ...]
 ) -> bytes:
-    """Any host may hold the newest archive, so each must be heard or given up."""
+    backup = await _newest_archive(crew, site, given_up, (0, 0))
+    # A replica that kept its disk may have writes that had yet to reach any host.
+    for name in [status.name for status in statuses if status.commit]:
+        salvaged = await salvage_backup(crew.rpc.runtime, crew.rpc, name)
+        if _position(salvaged) > _position(backup):
+            crew.tell(f"{name} holds later changes, so its state is taken instead")
+            backup = salvaged
+    return backup
+
+
+async def archive_ahead_of(
+    crew: Crew, site: Group, hold: ArchiveHold, given_up: tuple[str, ...]
+) -> bytes:
+    """For a site that has gone back, and so has given up the hosts that were fenced since."""
+    hosts = await HostAdmin(crew.operator.homes).at_site(None, site.name)
+    fenced = {host.name for host in hosts if host.fenced and host.fenced_restore > hold.rank[0]}
+    enrolled = {host.name for machine in crew.machines([site]) for host in machine.hosts}
+    return await _newest_archive(crew, site, (*given_up, *sorted(fenced & enrolled)), hold.rank)
+
+
+async def _newest_archive(
+    crew: Crew, site: Group, given_up: tuple[str, ...], ahead_of: tuple[int, int]
+) -> bytes:
+    """Any host may hold it, so each must be heard or given up."""
     agents = [machine for machine in crew.machines([site]) if machine.role == "agent"]
     names = {machine.name: {machine.name, *(h.name for h in machine.hosts)} for machine in agents}
     if unknown := set(given_up).difference(*names.values()):
@@ -37,15 +58,13 @@ async def newest_backup(
             f"No host of {site.name} that was heard has an archive. Nothing was changed. "
             "Name a backup's file."
         )
+    if ranks[holders[0]] <= ahead_of:
+        raise Conflict(
+            f"No archive that is left is ahead of {site.name}. Nothing was changed. "
+            "Fence the hosts to give up, with --give-up-disks, and it goes on as it is."
+        )
     snapshot = await _first_sound(crew, site, holders)
-    backup = b"".join(snapshot.pieces(crew.rpc.runtime.secret_bytes(SALT_BYTES)))
-    # A replica that kept its disk may have writes that had yet to reach any host.
-    for name in [status.name for status in statuses if status.commit]:
-        salvaged = await salvage_backup(crew.rpc.runtime, crew.rpc, name)
-        if _position(salvaged) > _position(backup):
-            crew.tell(f"{name} holds later changes, so its state is taken instead")
-            backup = salvaged
-    return backup
+    return b"".join(snapshot.pieces(crew.rpc.runtime.secret_bytes(SALT_BYTES)))
 
 
 def _position(backup: bytes) -> tuple[int, int]:
@@ -57,10 +76,8 @@ async def _hear(crew: Crew, site: Group, awaited: set[str]) -> Heard:
     heard = Heard()
 
     async def obstacle() -> str | None:
-        for member in site.members:
-            with suppress(SkerryError):
-                offers = await crew.rpc.call(member.name, OFFERS, None, CALL_TIMEOUT_S)
-                heard.update({n: (member.name, o) for n, o in offers.items() if n in awaited})
+        offers = await hear(crew.rpc, (member.name for member in site.members))
+        heard.update({name: offers[name] for name in offers.keys() & awaited})
         if silent := awaited - heard.keys():
             return (
                 f"{listed(silent)} may hold the newest one. Start each agent, or go on without "
@@ -87,8 +104,9 @@ async def _first_sound(crew: Crew, site: Group, holders: list[str]) -> Snapshot:
             continue
         crew.tell(f"replayed the archive of {holder}, which ends at revision {label.revision}")
         # The restore must begin past this revision, which a loss may have put far above its index.
-        head = replace(snapshot.head, term=max(label.term, label.revision))
-        return Snapshot(head, snapshot.values)
+        values = snapshot.values | {WENT_BACK_FROM: b"%d" % label.revision}
+        head = replace(snapshot.head, term=max(label.term, label.revision), keys=len(values))
+        return Snapshot(head, values)
     raise Conflict(
         f"{listed(holders)} has the newest archive, which cannot be used: {cause} Nothing was "
         "changed. To take the next newest, give that host up with --give-up-host."
@@ -98,15 +116,11 @@ async def _first_sound(crew: Crew, site: Group, holders: list[str]) -> Snapshot:
 async def _download(crew: Crew, site: Group, holder: str) -> tuple[Offer, list[bytes]]:
     """A read that fails is tried again, at whichever node the holder then polls."""
     _, offer = (await _hear(crew, site, {holder}))[holder]
-    files = {name: bytearray() for name, _ in offer.extents}
+    files: dict[str, bytearray] = {}
 
     async def obstacle() -> None:
         node, _ = (await _hear(crew, site, {holder}))[holder]
-        for name, size in offer.extents:
-            file, data = files[name], b"?"
-            while len(file) < size and data:
-                read = Read(holder, name, len(file))
-                file += (data := await crew.rpc.call(node, READ, read, 2 * CALL_TIMEOUT_S))
+        await download(crew.rpc, node, holder, offer, files)
 
     await crew.until(f"the archive of {holder}", obstacle)
     return offer, [bytes(file) for file in files.values()]

@@ -1,24 +1,26 @@
 """Putting a group's backup, or a site's newest archive, back over the network."""
 
 import hashlib
+from contextlib import suppress
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from skerry.directory.taking_back import Word
+from skerry.models.archives import ArchiveHold
 from skerry.monitoring.health import voters_among
 from skerry.net.topology import Group
 from skerry.node.care.orders import Abandon, CheckUpload, Hold, Order, Restore, Upload
 from skerry.node.care.restoring import WHY_HELD, check_backup
 from skerry.operator.install.inventory import Machine
 from skerry.operator.repair import going_back, hubs, logbook
-from skerry.operator.repair.archives import newest_backup
+from skerry.operator.repair.archives import archive_ahead_of, newest_backup
 from skerry.operator.repair.backup_files import decrypt
 from skerry.operator.repair.crew import Crew, first_unwell, listed
 from skerry.operator.repair.going_back import NO_WORD
 from skerry.operator.repair.logbook import Leap, Unfinished
 from skerry.operator.repair.replicas import MIN_VOTERS, vouch_for
-from skerry.runtime.errors import Conflict, Invalid, OutcomeUnknown, Refused
+from skerry.runtime.errors import Conflict, Invalid, OutcomeUnknown, Refused, Unavailable
 from skerry.store import restored_revision
 from skerry.store.interface import Status
 from skerry.store.operations import Vouch
@@ -58,7 +60,19 @@ async def restore(
         revision = await _hold(crew, group, backup, statuses, even_if_serving, word)
         attempt = Unfinished(revision, digest, spared, tuple(each.name for each in group.members))
         logbook.write(crew.register, name, attempt)
-    return Restored(is_resumed, await _release(crew, group, attempt, word))
+    unheard = await _release(crew, group, attempt, word)
+    if group.kind == "site" and (hold := await _stuck_hold(crew, group)) and not hold.awaited:
+        crew.tell(f"{name} cannot open the newer archive of {hold.holder}: {hold.trouble}")
+        await restore_from_archives(crew, name)
+    return Restored(is_resumed, unheard)
+
+
+async def _stuck_hold(crew: Crew, site: Group) -> ArchiveHold | None:
+    """Nodes that have been replaced lack the keys of an archive, which the operator can open."""
+    with suppress(Unavailable):
+        if (hold := await going_back.hold_of(crew, site)) and hold.trouble:
+            return hold
+    return None
 
 
 async def restore_from_archives(
@@ -79,14 +93,19 @@ async def restore_from_archives(
             "Run that command again as it was."
         )
     if not is_resumed:
-        if any(status.can_serve for status in statuses):
+        is_serving = any(status.can_serve for status in statuses)
+        hold = await _stuck_hold(crew, site) if is_serving and not from_parent else None
+        if is_serving and hold is None:
             raise Conflict(f"{name} is serving, so it needs no restore. Nothing was changed.")
         silent = {member.name for member in site.members} - {status.name for status in statuses}
         going_back.require_all(dict.fromkeys(sorted(silent), "It does not answer."))
         await going_back.check_versions(crew, site, NO_WORD)
         find = hubs.newest_at_parent if from_parent else newest_backup
-        backup = await find(crew, site, statuses, given_up)
-        revision = await _hold(crew, site, backup, statuses, False, NO_WORD)
+        if hold:
+            backup = await archive_ahead_of(crew, site, hold, given_up)
+        else:
+            backup = await find(crew, site, statuses, given_up)
+        revision = await _hold(crew, site, backup, statuses, is_serving, NO_WORD)
         attempt = Unfinished(revision, FROM_ARCHIVES, held=tuple(s.name for s in statuses))
         logbook.write(crew.register, name, attempt)
     return Restored(is_resumed, await _release(crew, site, attempt, NO_WORD))

@@ -9,12 +9,14 @@ import operator
 from collections.abc import Callable
 from contextlib import suppress
 
+from skerry.compute.restores.replaying import HOLD, LOOK_EVERY_S
 from skerry.directory.membership import Memberships
 from skerry.directory.placement import home_of
 from skerry.directory.restored_site import carry_directory
 from skerry.directory.taking_back import GIVE_WORD, Word, believed_sites
 from skerry.mapper import decode_record
 from skerry.mapper.ages import some_of
+from skerry.models.archives import ArchiveHold
 from skerry.models.moves import Handover
 from skerry.net.topology import Group, group_of
 from skerry.node.care.orders import Brief, Learn
@@ -26,6 +28,8 @@ from skerry.runtime.errors import Conflict, Invalid, OutcomeUnknown, Unavailable
 from skerry.store.snapshot import read_snapshot
 
 NO_WORD = Word()
+# An agent that runs has found its site again by then.
+AGENTS_RETURN_S = 5.0
 
 
 def check_word(crew: Crew, group: Group, word: Word) -> None:
@@ -94,6 +98,7 @@ def require_all(failures: Failures) -> None:
 async def finish(crew: Crew, group: Group, word: Word) -> list[str]:
     """Once it has a leader. Returns the groups that a region did without."""
     if group.kind != "region":
+        await _await_replay(crew, group)
         if missed := await carry_directory(crew.operator.homes, group.name):
             crew.tell(
                 f"{group.name} has yet to hear from {some_of(missed)}, and until it does, it "
@@ -114,6 +119,34 @@ async def finish(crew: Crew, group: Group, word: Word) -> list[str]:
 
     await crew.until(f"the directory of {group.name}", obstacle)
     return unheard
+
+
+async def hold_of(crew: Crew, site: Group) -> ArchiveHold | None:
+    """If it has gone back, and has yet to compare its hosts' archives."""
+    hold = await crew.operator.homes.read(site.name, HOLD, None)
+    return hold if hold and hold.has_gone_back else None
+
+
+async def _await_replay(crew: Crew, site: Group) -> None:
+    """A replay would drop the directory that is carried there, so that comes afterwards."""
+    now = crew.rpc.runtime.clock.monotonic
+    agents_due_by, due_by = (
+        now() + AGENTS_RETURN_S,
+        now() + max(crew.patience_s, 2 * AGENTS_RETURN_S),
+    )
+    while now() < due_by:
+        with suppress(Unavailable):
+            if (hold := await hold_of(crew, site)) is None:
+                return
+            if hold.awaited and now() >= agents_due_by:
+                return crew.tell(
+                    f"{site.name} serves no server until it hears {listed(hold.awaited)}, which "
+                    "may hold its newest archive. Start each agent, or fence the host. If it still "
+                    "waits, `skerry host fence --give-up-disks` gives that archive up"
+                )
+            if hold.trouble and not hold.awaited:
+                return
+        await asyncio.sleep(LOOK_EVERY_S)
 
 
 async def _publish_what_differs(crew: Crew, region: Group) -> None:

@@ -5,8 +5,10 @@ alone, and nothing more is begun after a failure, so a bad version stops at one 
 """
 
 import asyncio
+from contextlib import suppress
 
 from skerry.monitoring.health import of_voters
+from skerry.monitoring.reports import Ask, ask_group
 from skerry.net.topology import Group, group_of
 from skerry.node.care.orders import Inspect, Restart
 from skerry.node.version import VERSION, is_older
@@ -17,6 +19,7 @@ from skerry.operator.repair.removal import as_retired
 from skerry.runtime.errors import SkerryError
 from skerry.store.interface import Status, left_behind
 
+ARCHIVES_PATIENCE_S, ASK_S = 20.0, 2.0
 STALLS_PATIENCE_S = 20.0
 """For a group with a majority to be seen well. The new version may be the cure for its stalls."""
 
@@ -132,6 +135,20 @@ class RollingRestart:
                 self.skipped[machine.name] = silence.message  # It has no vote.
             elif machine not in behind:
                 await self._try_restart(machine, awaited=well)
+        if group.kind == "site" and not self.failures:
+            await self._await_archives(group)
+
+    async def _await_archives(self, site: Group) -> None:
+        """A site of 0.8.0 has none. Without them, a restore lacks all since its backup."""
+        crew, now = self._crew, self._crew.rpc.runtime.clock.monotonic
+        due_by = now() + min(ARCHIVES_PATIENCE_S, crew.patience_s)
+        while now() < due_by:
+            with suppress(SkerryError):
+                report = await ask_group(crew.operator.homes, site.name, Ask(None), ASK_S)
+                if not any(node.short_of_archives_s for node in report.heard.values()):
+                    return
+            await asyncio.sleep(LOOK_EVERY_S)
+        crew.tell(f"{site.name} has too few archives so far. `skerry doctor` says if that lasts")
 
     async def _try_restart(self, machine: Machine, awaited: list[str]) -> None:
         try:

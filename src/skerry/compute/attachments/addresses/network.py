@@ -7,7 +7,6 @@ from ipaddress import IPv4Address, IPv4Network
 from itertools import chain, repeat
 from typing import NamedTuple
 
-from skerry.compute.restores.unheard_notes import require_notes_heard
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.hosts import Address, Host, SiteSettings
 from skerry.models.ports import SHARED_OUTLET, Outlet
@@ -115,7 +114,6 @@ def take_back(tx: Transaction, old: Network, new: Network) -> None:
 def _require_known(reader: Reader) -> None:
     if reader.restored_at and OWN_NETWORK.state(reader):
         OWN_NETWORK.require(reader)
-    require_notes_heard(reader)
 
 
 def _reserve(tx: Transaction, addresses: list[str]) -> None:

@@ -146,7 +146,7 @@ def release(tx: Transaction, server: Server) -> Server:
     if not (server.ports or server.own_groups):
         return server
     for port in server.ports:
-        rows.let_go(tx, server.id, port.id, may_be_redone=True)
+        rows.let_go(tx, server.id, port.id)
     shares.hold(tx, server.project_id, server.id, dict(server.own_groups).keys(), set())
     return replace(server, ports=(), own_groups=())
 
@@ -167,7 +167,7 @@ def describe(reader: Reader, site: SiteFacts, server: Server, blueprint: Bluepri
 
 
 # A host passes a guest's frames only on the ports that its site lists. So a copy of a guest that is
-# not its server's has none, and the ports that a server had come back with its keepsake.
+# not its server's has none.
 
 
 def as_found(server: Server, guest: Guest) -> Server:

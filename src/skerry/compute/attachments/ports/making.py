@@ -8,7 +8,6 @@ from itertools import chain, islice, starmap
 from skerry.compute.attachments.addresses import claim_mac_block
 from skerry.compute.attachments.addresses.network import check_free, find_free, network_of
 from skerry.compute.attachments.interface import SiteFacts
-from skerry.compute.restores.unheard_notes import require_notes_heard
 from skerry.mapper import Transaction, replace
 from skerry.models.filters import mac_of, tenant_mac
 from skerry.models.plans import Network, Plan, Spans
@@ -115,7 +114,6 @@ def _on_own_network(
     if not choices:
         yield replace(port, mac=tenant_mac(0, tx.random.getrandbits(32)))
     for subnet in choices:
-        require_notes_heard(tx)
         require_open(project_id, plan, need := edits.gateway_use(subnet))
         if nic.address and (nic.address == subnet.gateway or _is_taken(tx, network.id, wanted)):
             raise none_free(lack)

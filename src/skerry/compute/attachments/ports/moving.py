@@ -4,7 +4,6 @@ from skerry.compute.attachments.ports import promises, rows
 from skerry.compute.attachments.ports.making import port_at
 from skerry.compute.attachments.ports.recovery import drop
 from skerry.mapper import Transaction, replace
-from skerry.models.deletions import RecalledDelete
 from skerry.models.plans import Moves
 from skerry.models.ports import Port, PortRow, Trail
 from skerry.networks import shares
@@ -49,8 +48,6 @@ def settle(site: str, tx: Transaction, project_id: str, news: Moves, is_whole: b
                 tx.delete(trail)
             if row:
                 drop(tx, row)
-            if is_whole and tx.restored_at and not tx.row(RecalledDelete, port_id):
-                tx.put(RecalledDelete(server_id=port_id))  # A host may yet tell of it.
             continue
         new = replace(moved.trail(project_id), is_here=moved.site == site, port=moved.port)
         if not trail or replace(trail, revision=0) != new:

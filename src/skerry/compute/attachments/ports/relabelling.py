@@ -7,7 +7,6 @@ None of this is an edit. A restored site may do it to the backup's record, and a
 a host must still outrank that. Such an account is compared with the plan in its turn.
 """
 
-from skerry.compute import claims
 from skerry.compute.attachments.ports import rows
 from skerry.compute.attachments.ports.memberships import (
     first_groups,
@@ -15,7 +14,7 @@ from skerry.compute.attachments.ports.memberships import (
     port_in,
     put_first_port_in,
 )
-from skerry.compute.site.settings import SERVERS, holder_of_later_record
+from skerry.compute.site.settings import SERVERS
 from skerry.mapper import Transaction, replace
 from skerry.models.plans import ChangedItem, Plan, Use
 from skerry.models.ports import FloatingRow, Port, PortRow, Trail
@@ -80,7 +79,7 @@ def _lose_place(tx: Transaction, row: PortRow, key: str) -> None:
 
 def _lose_group(tx: Transaction, row: PortRow | None, server: Server | None, key: str) -> None:
     # A record from the backup may have a group that the server left before it was deleted.
-    is_current = not (SERVERS.is_pending(tx) or holder_of_later_record(tx, server))
+    is_current = not SERVERS.is_pending(tx)
     if server and is_current and not (server.task or server.move or server.fault):
         fault = Fault(400, f"Its security group {key} has been deleted.", tx.now_ms)
         server = tx.put(server, status="ERROR", fault=fault)
@@ -102,5 +101,4 @@ def _change_port(tx: Transaction, row: PortRow, port: Port | None) -> None:
 
 
 def _save(tx: Transaction, server: Server) -> None:
-    claims.touch(tx, server)
     tx.put(server.stamped(tx.now_ms))

@@ -3,9 +3,7 @@
 from ipaddress import IPv4Address
 
 from skerry.compute.attachments.ports import promises
-from skerry.compute.restores import keepsakes
 from skerry.mapper import Reader, Transaction, replace
-from skerry.models.deletions import GonePort
 from skerry.models.hosts import Address
 from skerry.models.ports import FloatingRow, Outlet, Port, PortRow
 from skerry.models.servers import Server
@@ -43,22 +41,16 @@ def delete_port(tx: Transaction, row: PortRow) -> None:
         shares.thaw(tx, row.project_id, {port.id})
         shares.note_gone(tx, row.project_id, port.id)
         promises.end(tx, port.id)
-        tx.put(GonePort(id=port.id))
     shares.hold(tx, row.project_id, port.id, uses_of(port), set())
     tx.delete(row)
 
 
-def let_go(tx: Transaction, server_id: str, port_id: str, may_be_redone: bool = False) -> None:
+def let_go(tx: Transaction, server_id: str, port_id: str) -> None:
     """For a port that its server no longer lists."""
     row = tx.get(PortRow, port_id)
     if row and row.server_id == server_id:
         if row.port.is_lasting:
-            port = stamped(tx, row.port)
-            if may_be_redone and row.port.changed_at < tx.restored_at:
-                # The delete may be an old one, done again. It outranks only the account that it
-                # ends, as another host may yet tell what became of the port.
-                port = replace(port, changed_at=row.port.changed_at + 1)
-            put_port(tx, row.project_id, port)
+            put_port(tx, row.project_id, stamped(tx, row.port))
         else:
             delete_port(tx, row)
 
@@ -82,7 +74,7 @@ def server_with(reader: Reader, row: PortRow, instead: Port | None) -> Server | 
 
 
 def save_server(tx: Transaction, server: Server) -> Server:
-    return tx.put(keepsakes.edited(tx, server).stamped(tx.now_ms))
+    return tx.put(server.stamped(tx.now_ms))
 
 
 def put_floating(tx: Transaction, row: FloatingRow) -> FloatingRow:
@@ -105,7 +97,6 @@ def delete_floating(tx: Transaction, row: FloatingRow) -> Server | None:
     server = unbind(tx, row)
     free_address(tx, row.floating.address, row.id)
     shares.count(tx, row.project_id, "floatingip", -1)
-    tx.put(GonePort(id=row.id))
     tx.delete(row)
     return server
 

@@ -8,10 +8,9 @@ from skerry.compute.attachments.ports.moving import settle
 from skerry.compute.attachments.ports.reads import serve_reads
 from skerry.compute.attachments.ports.relabelling import relabel
 from skerry.compute.far_ports import serve_far_ports
-from skerry.compute.restores.unheard_notes import require_notes_heard
 from skerry.compute.site.settings import require_all_known
 from skerry.identity import Tokens
-from skerry.mapper import Homes, Reader
+from skerry.mapper import Homes
 from skerry.networks.copier import Copier, Holders
 from skerry.networks.doubts import await_moved_ports
 from skerry.networks.recovery import serve_shares
@@ -22,13 +21,9 @@ def serve_ports(homes: Homes, tokens: Tokens, gate: Gate) -> None:
     serve_reads(homes, tokens)
     number = homes.topology.group(homes.site).number
 
-    def require_ports_known(reader: Reader) -> None:
-        """Before the site gives up what a port that only fenced hosts know of would need."""
-        require_all_known(reader, homes.site)
-        require_notes_heard(reader)
-
-    holders = Holders(require_ports_known, partial(relabel, number), partial(settle, homes.site))
-    serve_shares(homes, partial(require_all_known, site=homes.site))
+    require_known = partial(require_all_known, site=homes.site)
+    holders = Holders(require_known, partial(relabel, number), partial(settle, homes.site))
+    serve_shares(homes, require_known)
     Copier(homes, tokens, holders, gate)
     await_moved_ports(homes)
     serve_far_ports(homes)
