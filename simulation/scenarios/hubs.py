@@ -21,6 +21,7 @@ from simulation.world.process import Pending
 from skerry.net.topology import group_of
 from skerry.operator.repair.hubs import set_parent
 from skerry.store.messages import node_of
+from skerry.store.witnesses.steward import DEAD_AFTER_S
 
 LARGE_SITES, HUBS = 3, (1, 2, 3)
 
@@ -92,8 +93,16 @@ class HubsScenario(FleetScenario):
             "cut_sites_apart": self._cut_sites_apart,
             "upset_agent": self._upset_agent,
             "change_parent": self._change_parent,
+            "lose_a_server": self._lose_a_server,
         }
         return Storm(self.world, targets, own | KINDS, MEAN_FAULT_GAP_S, self.pace, tuple(own))
+
+    def _lose_a_server(self, storm: Storm) -> None:
+        """For long enough that the hub of two takes witnesses."""
+        node = storm.chance.choice(self.fleet.nodes(self.hubs[1]))
+        storm.note("lose %s", node.name)
+        node.power_off()
+        storm.later(lambda: node.start(), 2 * DEAD_AFTER_S, DEAD_AFTER_S)
 
     def _change_parent(self, storm: Storm) -> None:
         hub = storm.chance.choice(self.hubs)

@@ -80,6 +80,48 @@ def test_after_a_power_cut_in_a_cut_it_waits_for_the_heal(hub):
     assert hub.name_of(server_id) == "hidden"
 
 
+@pytest.mark.parametrize("who", ["survivor", "far voter", "both"])
+def test_with_a_server_long_dead_it_resumes_from_an_old_disk(hub, who):
+    server_id, (dead, survivor) = hub.launch(), hub.nodes
+    dead.power_off()
+    hub.world.run_for(20)
+    old = hub.far_node if who == "far voter" else survivor
+    others = [hub.far_node] * (who == "both")
+    for name in ("first", "second"):
+        image = old.drive.image()
+        hub.rename_s(server_id, name, survivor)
+        old.power_off()
+        old.drive.restore(image)
+        hub.reboot(old, *others)
+        assert hub.name_of(server_id, survivor) == name
+        hub.world.run_for(20)
+    dead.start()
+    hub.until_whole()
+    hub.world.run_for(3)
+    assert not hub.replica.status().witnesses
+    assert min(hub.rename_s(server_id, "whole") for _ in range(3)) < hub.round_trip_s / 2
+
+
+def test_a_server_that_was_back_is_not_done_without(hub):
+    """The two then wrote without the far voter, so its witnesses must have ended first."""
+    server_id, (dead, survivor) = hub.launch(), hub.nodes
+    dead.power_off()
+    hub.world.run_for(20)
+    image = survivor.drive.image()
+    dead.start()
+    hub.until_whole()
+    hub.world.run_for(3)
+    hub.fleet.cut(HUB)
+    hub.rename_s(server_id, "together")
+    dead.power_off()
+    hub.reboot(survivor, disk=lambda drive: drive.restore(image))
+    hub.fleet.heal()
+    hub.world.run_for(30)
+    hub.tenant.at(survivor).show(server_id).expect(503)
+    dead.start()
+    assert hub.name_of(server_id, survivor) == "together"
+
+
 def test_a_vouch_counts_the_far_voter(hub):
     server_id = hub.launch()
     hub.nodes[0].power_off()

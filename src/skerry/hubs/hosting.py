@@ -34,6 +34,7 @@ from skerry.runtime.errors import Forbidden, NotFound, Unavailable, cause_of
 from skerry.runtime.repeating import repeat
 from skerry.store.files import ReplicaFiles
 from skerry.store.messages import Config, Position, Survey, SurveyReply
+from skerry.store.witnesses.polls import FAR_POLL, HOLD_S, POLL, Poll
 
 log = logging.getLogger(__name__)
 
@@ -69,6 +70,7 @@ class Hosting:
         for name, method in FAR_CALLS.items():
             allow = self._is_own_hub_or_operator if method is FAR_PIECE else operators
             rpc.serve(method, partial(self._answer, name), allow)
+        rpc.serve(FAR_POLL, self._poll, rpc.own_group)
         rpc.on_disconnect(self._lose)
         self._runtime.gauges["far_replicas"] = lambda: len(self.replicas)
         self._runtime.keep("tidy far replicas", self._keep_tidy)
@@ -174,6 +176,12 @@ class Hosting:
         if not self._has_files(hub := self._hub(peer, name)):
             raise Unavailable(f"{self._rpc.name} has no replica of {name}.")
         return await (await self._open(hub)).wire.handlers[method](peer, request)
+
+    async def _poll(self, peer: Identity, asked: tuple[str, Poll]) -> Any:
+        """A witness does not know which node has the replica, and so opens none."""
+        if (guest := self._guests.get(asked[0])) and guest.replica:
+            return await guest.replica.wire.handlers[POLL.name](peer, asked[1])
+        return await asyncio.sleep(HOLD_S)
 
     async def _holding(self, peer: Identity, name: str) -> Holding:
         if not self._has_files(hub := self._hub(peer, name)):

@@ -20,6 +20,7 @@ RIGHTS = {
     "hubs.to_hub": set(),
     "hubs.compare": set(),
     "hubs.snapshot_piece": set(),
+    "hubs.store.witness": PEER,
     "hubs.holding": OPERATOR,
     "hubs.store.status": OPERATOR,
     "hubs.store.vouch": OPERATOR,

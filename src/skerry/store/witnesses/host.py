@@ -22,9 +22,17 @@ from skerry.runtime.backoff import Backoff
 from skerry.runtime.disk import Disk
 from skerry.runtime.errors import Invalid, SkerryError
 from skerry.store.frames import SALT_BYTES, Damaged, FrameReader, FrameWriter
-from skerry.store.messages import Statement
+from skerry.store.messages import Statement, far_name, node_of
 from skerry.store.witnesses.panel import highest
-from skerry.store.witnesses.polls import HOLD_S, OFFERS_HOLD_S, POLL, Poll, seat_of
+from skerry.store.witnesses.polls import (
+    FAR_POLL,
+    HOLD_S,
+    OFFERS_HOLD_S,
+    POLL,
+    Poll,
+    outsiders_of,
+    seat_of,
+)
 from skerry.store.witnesses.seals import seals_of_the_highest
 
 log = logging.getLogger(__name__)
@@ -144,15 +152,22 @@ class ReplicaWitness:
         writing_s = self.runtime.clock.monotonic() - self._writing_since
         return self._slow_writes >= MAX_SLOW_WRITES or writing_s > HUNG_WRITE_S
 
+    def _nodes(self) -> list[str]:
+        """The third voter of a hub of two may be at any node of its parent."""
+        topology, site = self._rpc.topology, self._site
+        own = list(filter(topology.member, topology.names_in(site)))
+        is_pair = len(own) == 2 and self._rpc.identity.role == "site"
+        return own + [far_name(site, node) for node in outsiders_of(topology, site) if is_pair]
+
     def _attend_every_node(self) -> None:
-        for node in self._rpc.topology.names_in(self._site):
-            if node not in self._polled and self._rpc.topology.member(node):
+        for node in self._nodes():
+            if node not in self._polled:
                 self._polled.add(node)
                 self.runtime.spawn(self._attend(node), "witness a replica")
 
     async def _attend(self, node: str) -> None:
         nonce, backoff = 0, self._backoff()
-        while self._is_seated() and self._rpc.topology.member(node):
+        while self._is_seated() and (self._rpc.topology.member(node) or node in self._nodes()):
             nonce = await self._exchange(node, nonce, backoff)
         self._polled.remove(node)
         self._has_news.set()
@@ -163,7 +178,11 @@ class ReplicaWitness:
         host = "" if self._name() == rpc.name else self._host
         poll = Poll(self._file.token, self._file.stored, nonce, self._has_disk_trouble(), host)
         try:
-            if node:
+            if node and (keeper := node_of(node)):
+                asked = await rpc.call(
+                    keeper, FAR_POLL, (self._site, poll), HOLD_S + ANSWER_MARGIN_S
+                )
+            elif node:
                 asked = await rpc.call(node, POLL, poll, HOLD_S + ANSWER_MARGIN_S)
             else:
                 asked = await rpc.call_group(

@@ -51,6 +51,12 @@ POLL = Method[Poll, tuple[int, Statement] | None](
 )
 
 
+# To a node of a hub's parent, for the far replica that it may have. It takes the hub too.
+FAR_POLL = Method[tuple[str, Poll], tuple[int, Statement] | None](
+    "hubs.store.witness", tuple[str, Poll], tuple[int, Statement] | None
+)
+
+
 def seat_of(host: str, token: str) -> str:
     return f"{host}#{token}"
 

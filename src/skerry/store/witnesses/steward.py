@@ -25,6 +25,8 @@ STORED_BY, FEWEST_SEATS, MOST_SEATS = 2, 4, 6
 # Of nodes at other sites, for a site with fewer hosts than that.
 OUTSIDE_SEATS = 3
 MIN_VOTERS = 3
+# A server of a hub of two that returns later than this, and in a cut, must wait for the heal.
+DEAD_AFTER_S = 10.0
 NEXT_STEP_S = 0.02
 # For this long a rack that has returned has no witness, and another may have them all.
 SETTLE_S = 1.0
@@ -73,7 +75,7 @@ class Steward:
         self._present: list[str] = []
         # The latest hosts that seats were spread over, and those seats.
         self._spread: tuple[list[str], tuple[str, ...]] = [], ()
-        # The latest voters, and whether they may have witnesses.
+        # The latest voters, and whether one is at a hub's parent.
         self._judged: tuple[tuple[str, ...], bool] = (), False
         # Tickets that some witness holds to be void, perhaps on an earlier leader's word.
         self._void: dict[str, int] = {}
@@ -89,6 +91,8 @@ class Steward:
 
     def lacks_hosts(self, now: float) -> bool:
         """Whether it wants witnesses from outside. Hosts that are only starting come first."""
+        if self._judged[1]:
+            return self._may_have_seats()
         if len(self._present) >= FEWEST_SEATS and not self._panel.outsiders:
             return False
         hosts = sum(host_of(seat) not in self._panel.outsiders for seat in self._present)
@@ -177,11 +181,11 @@ class Steward:
         return False
 
     def _choose_seats(self, witnessing: Witnessing, now: float) -> tuple[str, ...]:
-        if not self._may_have_seats():
-            return ()
         present, seats = self._panel.present(now), witnessing.seats
         if present != self._present:
             self._present, self._present_since = present, now
+        if not self._may_have_seats():
+            return ()
         # Each change leaves a moment with no witnesses, so a whole set waits for hosts to settle.
         if seats and now - self._present_since < SETTLE_S and set(seats) <= set(present):
             return seats
@@ -189,16 +193,23 @@ class Steward:
             return ()
         if present != self._spread[0]:
             outside = [seat for seat in present if host_of(seat) in self._panel.outsiders]
-            hosts = [seat for seat in present if seat not in outside]
+            # No host reaches a voter at a hub's parent.
+            hosts = [] if self._judged[1] else [seat for seat in present if seat not in outside]
             self._spread = present, spread(hosts) or with_outsiders(hosts, outside)
         return self._spread[1]
 
     def _may_have_seats(self) -> bool:
-        """No witness can reach a voter at a hub's parent."""
+        """A hub of two has them only while a server is dead. Writes then await its parent."""
         voters = self._log.config.voters
         if voters is not self._judged[0]:
-            self._judged = voters, len(voters) >= MIN_VOTERS and not any(map(node_of, voters))
-        return self._judged[1]
+            self._judged = voters, any(map(node_of, voters))
+        if not self._judged[1]:
+            return len(voters) >= MIN_VOTERS
+        least_beats = 0 if self._witnessing().seats else DEAD_AFTER_S / self._timing.heartbeat_s
+        return any(
+            f.is_voter and not (f.is_live or node_of(f.name)) and f.silent_beats >= least_beats
+            for f in self._leadership.followers.values()
+        )
 
     def _expects_more_hosts(self, now: float) -> bool:
         """Those that are first back from a power cut may all be in one rack."""
