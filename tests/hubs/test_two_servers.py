@@ -2,6 +2,7 @@
 
 import pytest
 
+from skerry.hubs import own_replica
 from skerry.operator.repair.backups import restore_from_archives
 from skerry.operator.repair.hubs import set_parent
 from skerry.operator.repair.replicas import hand_over, vouch
@@ -120,6 +121,34 @@ def test_a_server_that_was_back_is_not_done_without(hub):
     hub.tenant.at(survivor).show(server_id).expect(503)
     dead.start()
     assert hub.name_of(server_id, survivor) == "together"
+
+
+def test_a_server_that_missed_a_change_of_parent_comes_back(hub):
+    server_id, (away, other) = hub.launch(), hub.nodes
+    away.power_off()
+    hub.office.run(set_parent, [HUB], "site-002")
+    hub.until_whole()
+    away.start()
+    hub.until_whole()
+    assert hub.name_of(server_id, away) == hub.name_of(server_id, other) == "vm"
+
+
+def test_a_server_that_missed_a_move_of_the_far_voter_finds_it(hub, monkeypatch):
+    server_id, (away, other), former = hub.launch(), hub.nodes, hub.far_node
+    away.kill()
+    hub.launch(other)
+    # A node that is only late to hear of a new parent, and then of the old one again, does this.
+    usual = own_replica.places
+    monkeypatch.setattr(own_replica, "places", lambda *given: usual(*given)[1:])
+    hub.world.run_until(lambda: former.name not in str(hub.replica.raft.log.config.voters))
+    hub.until_whole()
+    monkeypatch.undo()
+    hub.rename_s(server_id, "moved", other)
+    other.power_off()
+    former.power_off()
+    away.start()
+    hub.world.run_for(1)
+    assert hub.name_of(server_id, away) == "moved"
 
 
 def test_a_vouch_counts_the_far_voter(hub):

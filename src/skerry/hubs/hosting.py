@@ -21,6 +21,7 @@ from skerry.hubs.protocol import (
     FAR_CALLS,
     FAR_PIECE,
     HOLDING,
+    IF_THERE,
     TO_HUB,
     TO_PARENT,
     Holding,
@@ -65,6 +66,7 @@ class Hosting:
         self._stored: set[int] | None = None
         self._has_guests = asyncio.Event()
         rpc.receive(TO_PARENT, self._take, self._is_own_hub)
+        rpc.receive(IF_THERE, self._take_if_there, self._is_own_hub)
         rpc.serve(COMPARE, self._compare, self._is_own_hub)
         rpc.serve(HOLDING, self._holding, self._is_own_hub_or_operator)
         for name, method in FAR_CALLS.items():
@@ -107,18 +109,20 @@ class Hosting:
         return guest
 
     def _take(self, peer: Identity, letter: Letter) -> None:
-        hub, message = self._rpc.topology.group(group_of(peer.name)), letter[1]
+        hub = self._rpc.topology.group(group_of(peer.name))
         if (guest := self._guest(hub)).replica:
             guest.replica.take(peer, letter)
-        elif self._stored is None or guest.turn.locked():
-            return
-        elif type(message) is Survey and len(hub.members) == 1 and not self._has_files(hub):
-            # A hub of one asks every node. A new replica would go on to copy its whole state.
-            term, known, nonce = message.term, message.incarnations, message.nonce
-            nothing = SurveyReply(term, known, nonce, (0, 0), Config(), False, True)
-            self._rpc.send(peer.name, TO_HUB, ("", nothing))
-        elif self._now() >= guest.opens_at:
+        elif self._stored is not None and not guest.turn.locked() and self._now() >= guest.opens_at:
             self._runtime.spawn(self._open_for(hub, peer, letter), "open a far replica")
+
+    def _take_if_there(self, peer: Identity, letter: Letter) -> None:
+        """A new replica would go on to copy the hub's whole state."""
+        if self._has_files(self._rpc.topology.group(group_of(peer.name))):
+            self._take(peer, letter)
+        elif self._stored is not None and type(asked := letter[1]) is Survey:
+            known, nonce = asked.incarnations, asked.nonce
+            nothing = SurveyReply(asked.term, known, nonce, (0, 0), Config(), False, True)
+            self._rpc.send(peer.name, TO_HUB, ("", nothing))
 
     async def _open_for(self, hub: Group, peer: Identity, letter: Letter) -> None:
         with suppress(Unavailable):

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from skerry.hubs.protocol import (
     ASK_WITHIN_S,
     COMPARE,
+    IF_THERE,
     PIECE_OF_HUB,
     TO_HUB,
     TO_PARENT,
@@ -26,7 +27,17 @@ from skerry.runtime.repeating import repeat
 from skerry.store.files import Loaded, ReplicaFiles
 from skerry.store.interface import Status
 from skerry.store.leadership import Leadership
-from skerry.store.messages import Config, Copy, Message, Position, SurveyReply, far_name, node_of
+from skerry.store.messages import (
+    Config,
+    Copy,
+    Message,
+    Position,
+    Survey,
+    SurveyReply,
+    VoteRequest,
+    far_name,
+    node_of,
+)
 from skerry.store.replica import Replica
 from skerry.store.timing import Timing
 from skerry.store.transfer import PieceRequest
@@ -49,7 +60,9 @@ class HubReplica(Replica):
     def __init__(
         self, runtime: Runtime, rpc: Rpc, timing: Timing, files: ReplicaFiles, loaded: Loaded
     ) -> None:
+        self._has_started = False
         super().__init__(runtime, rpc, timing, files, loaded)
+        self._has_started = True
         self.compaction.caller = AnyReplica(rpc)
         self._asks_at = -math.inf
         # Since when some of its parent's nodes have compared their copies, but not all.
@@ -99,13 +112,19 @@ class HubReplica(Replica):
         return places(self._rpc.topology, self._hub)
 
     def _acquaintances(self) -> list[str]:
+        """The far voter of a hub of two may have moved while this server was away."""
         own = super()._acquaintances()
-        return own + self._places() if len(own) == 1 else own
+        is_lost = len(own) == 2 and self._has_started and self.is_stranded
+        return own + self._places() if len(own) == 1 or is_lost else own
+
+    def _named(self) -> tuple[str, ...]:
+        config, recovery = self.raft.log.config, self.raft.recovery
+        return config.voters + config.learners + (recovery.voters if recovery else ())
 
     def _keeps_far_replica(self, peer: Identity) -> bool:
-        """Or may do so next. A former parent's node counts for as long as the log names it."""
-        name, config = far_name(self._rpc.group, peer.name), self.raft.log.config
-        is_named = name in config.voters or name in config.learners
+        """Or may do so next. A node of another parent counts if a log names it, as this map may
+        be older than that log, or newer."""
+        is_named = far_name(self._rpc.group, peer.name) in self._named()
         is_small = len(self._hub.members) < FEWEST_VOTERS
         return is_named or (is_small and peer.role == "site" and peer.site == self._hub.parent)
 
@@ -128,10 +147,14 @@ class HubReplica(Replica):
         return await self.compaction.exports.serve(self._as_far(peer), request)
 
     def _send(self, member: str, message: Message, now: float) -> None:
-        if node := node_of(member):
-            self._rpc.send_directly(node, TO_PARENT.name, ("", message))
-        else:
-            super()._send(member, message, now)
+        if not (node := node_of(member)):
+            return super()._send(member, message, now)
+        is_a_guess = type(message) is Survey and member not in self._named()
+        self._rpc.send_directly(node, (IF_THERE if is_a_guess else TO_PARENT).name, ("", message))
+        if type(message) is VoteRequest and message.is_pre_vote and self.is_stranded:
+            # A far voter with a better log stands once it has refused this.
+            for other in (name for name in self._places() if name != member):
+                self._rpc.send_directly(node_of(other), IF_THERE.name, ("", message))
 
     def _lose_connection(self, member: str) -> None:
         super()._lose_connection(member)

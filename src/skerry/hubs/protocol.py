@@ -29,6 +29,8 @@ class Holding(msgspec.Struct, frozen=True, array_like=True):
 # While a far replica moves there are two, which talk through the hub. The name is then that of the
 # other one's node, and otherwise empty.
 Letter = tuple[Name, Message]
+# For a far replica that may have moved there without the sender's knowing. It founds none.
+IF_THERE: Method[Letter, None] = Method("hubs.if_there", Letter, None)
 TO_PARENT: Method[Letter, None] = Method("hubs.to_parent", Letter, None)
 TO_HUB: Method[Letter, None] = Method("hubs.to_hub", Letter, None)
 PIECE_OF_HUB = Method[PieceRequest, bytes]("hubs.snapshot_piece", PieceRequest, bytes)

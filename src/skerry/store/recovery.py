@@ -94,6 +94,11 @@ class Recovery:
     def accepts_entries(self) -> bool:
         return self.phase in (Phase.COPY, Phase.SEAL)
 
+    @property
+    def voters(self) -> tuple[str, ...]:
+        """By the best log that it has heard of."""
+        return self._best()[2].voters
+
     def vouch(self, term: int, accepts_loss: bool, without_witnesses: bool = False) -> None:
         self._word[VOUCHED], self._tells_witnesses = term, not without_witnesses
         if accepts_loss:
@@ -306,8 +311,8 @@ class Recovery:
             self._enter_term(self._word[VOUCHED], now)
 
     def _awaits_parent(self, now: float) -> bool:
-        far = set(filter(node_of, self._acquaintances()))
-        if not (silent := far - self._replies.keys() - self._given_up):
+        far = set(filter(node_of, known := list(self._acquaintances())))
+        if len(known) > len(far) + 1 or not (silent := far - self._replies.keys() - self._given_up):
             return False
         stable = self._stable
         if stable.state.damaged or now - self._survey_began < PARENT_PATIENCE_S:

@@ -17,6 +17,7 @@ RIGHTS = {
     "store.invite_witness": set(),
     # A hub and its parent may make each of these but the status and the vouch, and no other site.
     "hubs.to_parent": set(),
+    "hubs.if_there": set(),
     "hubs.to_hub": set(),
     "hubs.compare": set(),
     "hubs.snapshot_piece": set(),
