@@ -6,6 +6,7 @@ from simulation.checks.usage import QUERY
 from skerry.compute.site.host_admin import HostAdmin
 from skerry.operator.repair.backups import restore_from_archives
 from skerry.operator.repair.hubs import set_parent
+from skerry.operator.repair.replicas import vouch
 from skerry.runtime.errors import Unavailable
 from skerry.store.snapshot import read_snapshot
 from tests.hubs.hub import HUB, PARENT
@@ -119,6 +120,77 @@ def test_a_dead_parent_is_replaced_with_one_command(hub):
     lose_the_disk(hub)
     restore(hub)
     assert hub.name_of(server_id) == "vm"
+
+
+def go_back(hub, image):
+    hub.reboot(*hub.nodes, disk=lambda drive: drive.restore(image))
+
+
+@pytest.mark.parametrize("dead", ["", PARENT, "region-01"])
+def test_a_disk_from_before_a_change_of_parent_catches_up_from_the_new_one(hub, dead):
+    server_id = hub.launch()
+    image = hub.nodes[0].drive.image()
+    hub.office.run(set_parent, [HUB], "site-002")
+    hub.until_whole()
+    hub.rename_s(server_id, "moved")
+    hub.world.run_for(5)
+    hub.office.stop(*filter(None, [dead]))
+    hub.office.desk._learnt.pop(hub.nodes[0].name)  # Its map goes back too.
+    go_back(hub, image)
+    assert hub.name_of(server_id) == "moved"
+
+
+@pytest.mark.parametrize("is_vouched_for", [False, True])
+def test_it_awaits_its_keeper_while_the_rest_of_the_parent_answers(hub, is_vouched_for):
+    server_id, keeper = hub.launch(), hub.far_node
+    image = hub.nodes[0].drive.image()
+    hub.rename_s(server_id, "later")
+    keeper.power_off()
+    go_back(hub, image)
+    hub.world.run_for(30)
+    assert keeper.name in hub.nodes[0].program.store.replica.status().recovering
+    if is_vouched_for:
+        hub.office.run(vouch, HUB, accept_loss=False)
+        hub.until_whole()
+        hub.world.run_for(60)
+    keeper.start()
+    if is_vouched_for:
+        hub.world.run_until(
+            lambda: hub.fleet.current_leader(HUB) and "set-aside" in str(hub.replica.status()), 60
+        )
+        assert hub.replica.view.restored_at
+    else:
+        assert hub.name_of(server_id) == "later"
+
+
+def test_a_sound_disk_loses_nothing_to_a_node_that_compares_late(hub):
+    server_id = hub.launch()
+    other = next(node for node in hub.fleet.nodes(PARENT) if node is not hub.far_node)
+    other.power_off()
+    for name in ("first", "second"):
+        hub.reboot(*hub.nodes)
+        assert hub.name_of(server_id)
+        hub.until_whole()
+        hub.rename_s(server_id, name)
+    other.start()
+    hub.world.run_until(lambda: not hub.replica.raft.log.config.gaps, 60)
+    assert not hub.replica.view.restored_at and not hub.replica.status().at_parent
+
+
+def test_a_restore_hears_a_former_parent_that_may_have_the_newest_copy(hub):
+    server_id = hub.launch()
+    hub.office.run(set_parent, [HUB], "site-002")
+    hub.until_whole()
+    hub.rename_s(server_id, "moved")
+    lose_the_disk(hub)
+    hub.office.run(set_parent, [HUB], PARENT)
+    hub.office.stop("site-002")
+    with pytest.raises(Unavailable, match="site-002/node"):
+        restore(hub)
+    hub.office.start("site-002")
+    hub.world.run_for(10)
+    restore(hub)
+    assert hub.name_of(server_id) == "moved"
 
 
 def test_a_bill_does_not_pass_over_what_a_lost_machine_did_alone(hub):

@@ -2,7 +2,7 @@
 
 import pytest
 
-from skerry.hubs import own_replica
+from skerry.hubs import whereabouts
 from skerry.operator.repair.backups import restore_from_archives
 from skerry.operator.repair.hubs import set_parent
 from skerry.operator.repair.replicas import hand_over, vouch
@@ -138,8 +138,8 @@ def test_a_server_that_missed_a_move_of_the_far_voter_finds_it(hub, monkeypatch)
     away.kill()
     hub.launch(other)
     # A node that is only late to hear of a new parent, and then of the old one again, does this.
-    usual = own_replica.places
-    monkeypatch.setattr(own_replica, "places", lambda *given: usual(*given)[1:])
+    usual = whereabouts.places
+    monkeypatch.setattr(whereabouts, "places", lambda *given: usual(*given)[1:])
     hub.world.run_until(lambda: former.name not in str(hub.replica.raft.log.config.voters))
     hub.until_whole()
     monkeypatch.undo()

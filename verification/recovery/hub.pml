@@ -1,36 +1,72 @@
-/* A hub of one and its keeper at the parent (src/skerry/store/lone.py, and `hubs`).
+/* A hub of one and its keeper, which moves between two nodes (src/skerry/store/lone.py, and `hubs`).
  *
- * Checked, for a hub whose disk may go back or be lost, and whose link may be cut:
- *   - A write that was acknowledged while the keeper was awaited is never lost unnoticed. It is in
- *     the hub's log whenever the hub serves after hearing its parent, or after a restore from it.
- *     If the hub resumed in a cut, the write is in its log or set aside once the two have compared.
+ * Checked, for a hub whose disk may go back or be lost, and which may reach either node or none:
+ *   - A write that was acknowledged while a keeper was awaited is never lost unnoticed. It is in
+ *     the hub's log whenever the hub resumes after hearing both nodes, or is restored from them.
+ *     Otherwise it is in that log or set aside, once both nodes have compared their copies.
  *   - Nothing is set aside unless the disk really went back.
- * The parent's disk is sound. A history is the set of its entries, numbered as they are made, so
+ * The nodes' disks are sound. A history is the set of its entries, numbered as they are made, so
  * one that is made after a leap outranks all earlier ones.
  *
- * Sizes: ENTRIES (at most 7) and REBOOTS. Each WITHOUT_* takes one rule away, and must break.
+ * Sizes: ENTRIES (at most 4) and REBOOTS. Each WITHOUT_* takes one rule away, and must break.
  */
 
 #define BIT(n)      (1 << (n))
 #define HAS(a, b)   (((a) & (b)) == (b))
+#define NOBODY      2
+/* The entries that come after the whole of that log. */
+#define AFTER(log)  ((log) >= 8 -> 240 : ((log) >= 4 -> 248 : ((log) >= 2 -> 252 : ((log) -> 254 : 255))))
+#define ENDS_IN(log, entries) (~AFTER(log) & ~(~AFTER(log) >> 1 & 127) & (entries) & (log))
 
 typedef Disk {
     byte log;
-    bool awaits;    /* the log's latest members name a keeper */
-    byte unchecked  /* where it resumed alone, plus 1 */
+    byte keeper;
+    bool awaits;
+    byte gaps       /* the entries between where it resumed alone and the term that it leapt to */
 }
-#define COPY(to, from) to.log = from.log; to.awaits = from.awaits; to.unchecked = from.unchecked
+#define COPY(to, from) to.log = from.log; to.keeper = from.keeper; to.awaits = from.awaits; \
+    to.gaps = from.gaps
 
-Disk disk, image;
+Disk disk, image, kept[2];
 byte unsynced;      /* the log in memory */
-byte kept, set_aside, in_flight, confirmed;
+byte reach = 3, compared, confirmed, set_aside;
 byte owed, made, reboots;
-bool is_up = true, is_cut, is_empty, went_back;
+bool is_up = true, is_empty, went_back;
+hidden byte n;
 
 inline resume() {
-    unsynced = disk.log; confirmed = 0; is_up = true;
-    assert(disk.unchecked || HAS(disk.log | set_aside, owed))
+    unsynced = disk.log; confirmed = 0; compared = 0; is_up = true
 }
+
+inline take_later_copies(from) {
+    for (n : 0 .. 1) {
+        if :: from & BIT(n) && kept[n].log > disk.log -> COPY(disk, kept[n]) :: else fi
+    }
+}
+
+inline compare(node) {
+    if
+#ifdef WITHOUT_THE_END_OF_A_GAP
+    :: disk.gaps && kept[node].log >= (disk.gaps & -disk.gaps) ->
+#else
+    :: ENDS_IN(kept[node].log, disk.gaps) ->
+#endif
+        assert(went_back); set_aside = set_aside | kept[node].log; kept[node].log = 0
+    :: else
+    fi;
+    compared = compared | BIT(node);
+    assert(compared != 3 || HAS(disk.log | set_aside, owed))
+}
+
+inline move_to(node) {
+    disk.keeper = node; disk.awaits = false; confirmed = 0
+}
+
+#ifdef WITHOUT_COMPARING_FIRST
+#define MAY_TAKE(node) (reach & BIT(node))
+#else
+#define MAY_TAKE(node) (reach & BIT(node) && (!disk.gaps || compared & BIT(node)))
+#endif
 
 active proctype hub() {
     disk.awaits = true; image.awaits = true;
@@ -39,66 +75,63 @@ end:
     :: d_step { is_up && made < ENTRIES -> unsynced = unsynced | BIT(made); made++ }
     :: d_step { is_up && disk.log != unsynced -> disk.log = unsynced }
     :: d_step { !is_empty -> COPY(image, disk) }
-    :: d_step { is_cut = !is_cut; in_flight = 0 }
+    :: reach = reach ^ 1
+    :: reach = reach ^ 2
 
-    /* Replication. A message may outlive its sender's power, but not a later exchange. */
-#ifdef WITHOUT_COMPARING_FIRST
-    :: d_step { is_up && !is_cut ->
-#else
-    :: d_step { is_up && !is_cut && !disk.unchecked ->
-#endif
+    :: d_step { is_up && disk.keeper != NOBODY && reach & BIT(disk.keeper) ->
+        COPY(kept[disk.keeper], disk);
 #ifdef WITHOUT_SYNCING_FIRST
-        in_flight = unsynced
-#else
-        in_flight = disk.log
+        kept[disk.keeper].log = unsynced;
 #endif
+        confirmed = disk.log
     }
-    :: d_step { in_flight -> kept = in_flight; confirmed = (is_up -> kept : 0); in_flight = 0 }
 
-    /* Acknowledging, leaving the keeper out, and awaiting it again. */
+    /* Acknowledging, leaving the keeper out, awaiting it again, and taking another. */
 #ifdef WITHOUT_AWAITING_THE_KEEPER
     :: d_step { is_up && disk.awaits -> owed = owed | disk.log }
 #else
     :: d_step { is_up && disk.awaits -> owed = owed | disk.log & confirmed }
 #endif
-    :: d_step { is_up && disk.awaits -> disk.awaits = false }
-    :: d_step { is_up && !disk.awaits && !disk.unchecked -> disk.awaits = true }
+    :: d_step { is_up && disk.keeper != NOBODY -> disk.awaits = !disk.awaits }
+    :: d_step { is_up && MAY_TAKE(0) -> move_to(0) }
+    :: d_step { is_up && MAY_TAKE(1) -> move_to(1) }
+    :: d_step { is_up && reach & 1 -> compare(0) }
+    :: d_step { is_up && reach & 2 -> compare(1) }
 
     :: d_step { is_up && reboots < REBOOTS -> is_up = false; reboots++ }
     :: d_step { !is_up && !is_empty -> went_back = true; COPY(disk, image) }
-    :: d_step { !is_up -> is_empty = true; went_back = true; disk.log = 0; disk.unchecked = 0 }
+    :: d_step { !is_up -> is_empty = true; went_back = true; disk.log = 0 }
 
-    /* Recovery. The later log is the greater, as entries are numbered in order. */
-    :: d_step { !is_up && !is_empty && !is_cut && !in_flight ->
-#ifndef WITHOUT_HEARING_THE_PARENT
-        if :: kept > disk.log -> disk.log = kept; disk.unchecked = 0 :: else fi;
-#endif
-        resume()
-    }
+    /* Recovery. One that does without a node writes an entry in its new term before it serves. */
 #ifdef WITHOUT_REFUSING_AN_EMPTY_DISK
-    :: d_step { !is_up && is_empty -> is_empty = false; resume() }
+    :: d_step { !is_up && is_empty -> is_empty = false; resume(); assert(HAS(set_aside, owed)) }
 #endif
-    :: d_step { !is_up && !is_empty && is_cut ->
-#ifdef WITHOUT_KEEPING_THE_FIRST_DOUBT
-        disk.unchecked = disk.log + 1;
+    :: d_step { !is_up && !is_empty && reach == 3 ->
+#ifndef WITHOUT_HEARING_THE_PARENT
+        take_later_copies(3);
+#endif
+        resume();
+        assert(disk.gaps || HAS(disk.log | set_aside, owed))
+    }
+    :: d_step { !is_up && !is_empty && reach != 3 && made < ENTRIES ->
+        take_later_copies(reach);
+#ifdef WITHOUT_KEEPING_EARLIER_GAPS
+        disk.gaps = 0;
+#endif
+        disk.gaps = disk.gaps | AFTER(disk.log) & (BIT(made) - 1);
+        disk.log = disk.log | BIT(made); made++;
+        move_to(NOBODY);
+        resume()
+    }
+    /* `skerry group restore --from-parent`. */
+#ifdef WITHOUT_HEARING_EVERY_NODE
+    :: d_step { !is_up && is_empty && reach ->
 #else
-        disk.unchecked = (disk.unchecked -> disk.unchecked : disk.log + 1);
+    :: d_step { !is_up && is_empty && reach == 3 ->
 #endif
-        disk.awaits = false;
-        resume()
-    }
-    :: d_step { is_up && disk.unchecked && !is_cut && !in_flight ->
-        if
-        :: kept > disk.unchecked - 1 -> assert(went_back); set_aside = set_aside | kept; kept = 0
-        :: else
-        fi;
-        disk.unchecked = 0;
-        assert(HAS(disk.log | set_aside, owed))
-    }
-    /* `skerry group restore --from-parent`. No image from before it is kept. */
-    :: d_step { !is_up && is_empty && !is_cut && !in_flight ->
-        is_empty = false; disk.log = kept; disk.awaits = false; COPY(image, disk);
-        resume()
+        is_empty = false; disk.gaps = 0; take_later_copies(reach); move_to(NOBODY); COPY(image, disk);
+        resume();
+        assert(disk.gaps || HAS(disk.log | set_aside, owed))
     }
     od
 }

@@ -24,8 +24,10 @@ from skerry.hubs.protocol import (
     IF_THERE,
     TO_HUB,
     TO_PARENT,
+    Gaps,
     Holding,
     Letter,
+    Lost,
 )
 from skerry.net.rpc import Rpc, operators
 from skerry.net.topology import Group, Identity, group_of
@@ -34,7 +36,7 @@ from skerry.runtime.disk import BootMemory, Disk, PrefixedDisk
 from skerry.runtime.errors import Forbidden, NotFound, Unavailable, cause_of
 from skerry.runtime.repeating import repeat
 from skerry.store.files import ReplicaFiles
-from skerry.store.messages import Config, Position, Survey, SurveyReply
+from skerry.store.messages import Config, Survey, SurveyReply
 from skerry.store.witnesses.polls import FAR_POLL, HOLD_S, POLL, Poll
 
 log = logging.getLogger(__name__)
@@ -42,7 +44,7 @@ log = logging.getLogger(__name__)
 IDLE_S = 120.0
 REOPEN_AFTER_S = 10.0
 SETTLE_POLL_S = 0.02
-SET_ASIDE = "set-aside-"
+_SET_ASIDE = re.compile(r"set-aside-(\d+)-(\d+)-(\d+)")
 _LOG_FILE = re.compile(r"hub-(\d+)\.log-\d+")
 
 
@@ -83,7 +85,7 @@ class Hosting:
 
     def _is_own_hub(self, peer: Identity) -> bool:
         hub = self._rpc.topology.find(group_of(peer.name)) if peer.role == "site" else None
-        return hub is not None and (hub.parent == self._rpc.site or self._has_files(hub))
+        return hub is not None and (self._rpc.site in hub.parents or self._has_files(hub))
 
     def _is_own_hub_or_operator(self, peer: Identity) -> bool:
         return operators(peer) or self._is_own_hub(peer)
@@ -188,35 +190,47 @@ class Hosting:
         return await asyncio.sleep(HOLD_S)
 
     async def _holding(self, peer: Identity, name: str) -> Holding:
-        if not self._has_files(hub := self._hub(peer, name)):
-            return Holding((0, 0), ())
-        last, names = (await self._open(hub)).raft.log.position, await self._guest(hub).disk.names()
-        kept = (f"hub-{hub.number}.{n}" for n in sorted(names) if n.startswith(SET_ASIDE))
-        return Holding(last, tuple(kept))
+        hub = self._hub(peer, name)
+        kept = tuple(f"hub-{hub.number}.{match[0]}" for match in await self._set_aside(hub))
+        if not self._has_files(hub):
+            return Holding((0, 0), kept)
+        held = (await self._open(hub)).raft.log
+        return Holding(held.position, kept, held.config.turn)
 
-    async def _compare(self, peer: Identity, resumed_at: Position) -> Position | None:
+    async def _compare(self, peer: Identity, gaps: Gaps) -> Lost | None:
         """The file's name has the answer, so that a repeat gets it too."""
-        if not self._has_files(hub := self._hub(peer, group_of(peer.name))):
-            return None
-        replica, guest = await self._open(hub), self._guest(hub)
-        stem = SET_ASIDE + "{}-{}-".format(*resumed_at)
-        try:
-            async with guest.turn:
-                if replica is not guest.replica:
-                    raise Unavailable(f"{self._rpc.name} is closing its replica of {hub.name}.")
-                if (last := replica.raft.log.position) > resumed_at:
-                    name = stem + "{}-{}".format(*last)
-                    await guest.disk.replace(name, replica.compaction.whole_backup())
-                    await self._close(guest)
-                    await _remove(guest.disk, "log-", "snapshot-")
-                    log.error(
-                        "%s went on without what is now hub-%d.%s", hub.name, hub.number, name
-                    )
-                names = await guest.disk.names()
-        except OSError as error:
-            raise Unavailable(f"{self._rpc.name} cannot use its disk: {cause_of(error)}.") from None
-        ends = (re.fullmatch(rf"{stem}(\d+)-(\d+)", name) for name in names)
-        return max(((int(end[1]), int(end[2])) for end in ends if end), default=None)
+        if self._has_files(hub := self._hub(peer, group_of(peer.name))):
+            await self._open(hub)
+            async with (guest := self._guest(hub)).turn:
+                await self._set_aside_if_lost(hub, guest, gaps)
+        lost = (Lost(int(m[1]), (int(m[2]), int(m[3]))) for m in await self._set_aside(hub))
+        return max((each for each in lost if each.gap_end in dict(gaps).values()), default=None)
+
+    async def _set_aside_if_lost(self, hub: Group, guest: _Guest, gaps: Gaps) -> None:
+        if guest.replica is None:
+            raise Unavailable(f"{self._rpc.name} is closing its replica of {hub.name}.")
+        last = guest.replica.raft.log.position
+        if end := next((end for start, end in gaps if start < last < (end, 0)), None):
+            name = f"set-aside-{end}-{last[0]}-{last[1]}"
+            try:
+                await guest.disk.replace(name, guest.replica.compaction.whole_backup())
+                await self._remove(hub, guest)
+            except OSError as error:
+                raise Unavailable(f"{self._rpc.name} cannot write: {cause_of(error)}.") from None
+            log.error("%s went on without what is now hub-%d.%s", hub.name, hub.number, name)
+
+    async def _set_aside(self, hub: Group) -> list[re.Match[str]]:
+        names = await PrefixedDisk(self._disk, f"hub-{hub.number}.").names()
+        return list(filter(None, map(_SET_ASIDE.fullmatch, sorted(names))))
+
+    async def _remove(self, hub: Group, guest: _Guest) -> None:
+        """Logs go first, as one without its snapshot counts as damage."""
+        assert self._stored is not None
+        await self._close(guest)
+        for name in sorted(await guest.disk.names()):
+            if name.startswith(("log-", "snapshot-")):
+                await guest.disk.remove(name)
+        self._stored.discard(hub.number)
 
     async def _keep_tidy(self) -> None:
         matches = map(_LOG_FILE.fullmatch, await self._disk.names())
@@ -233,13 +247,4 @@ class Hosting:
         for hub in map(self._rpc.topology.site_by_number, sorted(self._stored)):
             if hub and hub.retired:
                 async with (guest := self._guest(hub)).turn:
-                    await self._close(guest)
-                    await _remove(guest.disk, "log-", "snapshot-")
-                self._stored.remove(hub.number)
-
-
-async def _remove(disk: Disk, *prefixes: str) -> None:
-    """Logs go first, as one without its snapshot counts as damage."""
-    for name in sorted(await disk.names()):
-        if name.startswith(prefixes):
-            await disk.remove(name)
+                    await self._remove(hub, guest)

@@ -24,6 +24,15 @@ class Holding(msgspec.Struct, frozen=True, array_like=True):
     last: Position
     # The files of histories that the hub went on without.
     set_aside: tuple[str, ...]
+    # As in `Config`.
+    turn: int = 0
+
+
+class Lost(msgspec.Struct, frozen=True, array_like=True, order=True):
+    """A log that has been set aside: the term that ends its gap, and its last entry."""
+
+    gap_end: int
+    last: Position
 
 
 # While a far replica moves there are two, which talk through the hub. The name is then that of the
@@ -44,16 +53,23 @@ FAR_CALLS: dict[str, Method[Any, Any]] = {
     PIECE.name: FAR_PIECE,
 }
 HOLDING = Method[str, Holding]("hubs.holding", Name, Holding)
-# From a hub of one: where it resumed alone. A later log is set aside, and its end returned.
-COMPARE = Method[Position, Position | None]("hubs.compare", Position, Position | None)
+# From a hub of one. A log that ends in one of these gaps is set aside.
+Gaps = tuple[tuple[Position, int], ...]
+COMPARE = Method[Gaps, Lost | None]("hubs.compare", Gaps, Lost | None)
 
 
-def places(topology: Topology, hub: Group) -> list[str]:
-    """Where its far replica may be, the best first. Hubs differ in that, which spreads them."""
-    parent = topology.find(hub.parent)
-    nodes = parent.possible_voters if parent and not parent.retired else []
-    first = hub.number % max(len(nodes), 1)
-    return [far_name(hub.name, node) for node in nodes[first:] + nodes[:first]]
+def places(topology: Topology, hub: Group, since_turn: int | None = None) -> list[str]:
+    """Where its far replica may go, the best first. Hubs differ in that, which spreads them.
+
+    With `since_turn`, also where it may have been since the hub had left so many parents.
+    """
+    found = []
+    for name in (hub.parent, *hub.former_parents[since_turn:] * (since_turn is not None)):
+        parent = topology.find(name)
+        nodes = parent.possible_voters if parent and not parent.retired else []
+        first = hub.number % max(len(nodes), 1)
+        found += [far_name(hub.name, node) for node in nodes[first:] + nodes[:first]]
+    return list(dict.fromkeys(found))
 
 
 def first_voters(topology: Topology, group: Group) -> list[str]:

@@ -92,6 +92,12 @@ class Group(msgspec.Struct, frozen=True):
     was_emptied: bool = False
     # Of a hub: the large site that keeps a replica or the witnesses that it has no machines for.
     parent: str = ""
+    # Each that it had before, the earliest first. They may still have a copy of it.
+    former_parents: tuple[str, ...] = ()
+
+    @property
+    def parents(self) -> tuple[str, ...]:
+        return (*self.former_parents, self.parent) if self.parent else ()
 
     @property
     def housing(self) -> tuple[str, ...]:

@@ -9,6 +9,7 @@ from skerry.store.files import ReplicaFiles
 from skerry.store.founding import init_replica, restore_replica, restored_revision
 from skerry.store.interface import Store
 from skerry.store.operations import Operations
+from skerry.store.parents import serve_parents
 from skerry.store.replica import Replica
 from skerry.store.routing import RoutingStore
 from skerry.store.spares import Spares
@@ -44,6 +45,7 @@ async def open_store(
         Spares(rpc, replica)
         invite_while_short(rpc, replica)
     OutsideWitnesses(rpc, disk)
+    serve_parents(rpc)
     return RoutingStore(runtime, rpc, replica)
 
 

@@ -19,6 +19,8 @@ from skerry.store.timing import Timing
 KEEPER_PATIENCE_S = 2.0
 # A keeper that was left out has held writes up, and should not do so again at once.
 REJOIN_AFTER_S = 1.0
+# A former parent that stays dead keeps them open, and would make them ever more.
+MOST_GAPS = 16
 
 
 class LoneLeadership(Leadership):
@@ -29,9 +31,10 @@ class LoneLeadership(Leadership):
         super().__init__(stable, timing._replace(laggard_s=KEEPER_PATIENCE_S), answer_reads, now)
 
     def reconfigure(self, config: Config) -> int:
-        if self._stable.state.unchecked:
-            # It would be given this history in place of its own, which may be the true one.
-            config = replace(config, learners=(), keeper="")
+        if resumed_at := (state := self._stable.state).unchecked:
+            # A keeper would be given this history in place of its own, which may be the true one.
+            gaps = (*config.gaps, (resumed_at, self.term))[-MOST_GAPS:]
+            config, state.unchecked = replace(config, learners=(), keeper="", gaps=gaps), None
         return super().reconfigure(config)
 
     def tick(self, now: float) -> bool:

@@ -92,6 +92,11 @@ class Config(msgspec.Struct, array_like=True, frozen=True):
     replaced: tuple[str, str] | None = None
     # In a hub of one: the learner that every commit waits for. See `lone.py`.
     keeper: str = ""
+    # Each time that it resumed without a node of its parent: where its log ended, and the term that
+    # followed. A copy that ends between the two has what the hub lost.
+    gaps: tuple[tuple[Position, Count], ...] = ()
+    # In a hub of one or two: how many parents it had left when its far replica was last in place.
+    turn: Count = 0
 
     @property
     def quorum(self) -> int:
@@ -131,7 +136,7 @@ class HardState(msgspec.Struct, array_like=True):
     # Random, and in the boot mark from a clean stop to the next recovery's end. While they agree,
     # the machine has not rebooted and this disk has forgotten nothing. Otherwise it is 0.
     stop_note: int = 0
-    # Where a hub of one resumed without its parent's word, until the two have been compared.
+    # Where a hub of one resumed without a node of its parent, until the log has that as a gap.
     unchecked: Position | None = None
 
 

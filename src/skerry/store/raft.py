@@ -34,6 +34,7 @@ from skerry.store.messages import (
     Detour,
     Echo,
     Fetch,
+    HardState,
     Message,
     Offer,
     Position,
@@ -83,9 +84,9 @@ class Raft:
         secret_bytes: Callable[[int], bytes],
         acquaintances: Callable[[], Iterable[str]],
         now: float,
-        leap: Callable[[int], int] = lambda term: term + 1,
     ) -> None:
-        self._leap = leap
+        # For a hub of one. It takes the recovery, the state, and how long its survey has waited.
+        self.may_resume: Callable[[Recovery, HardState, float], bool] = lambda *_: True
         self.stable, self.state, self.log, self.name = stable, stable.state, stable.log, stable.name
         self.timing, self._random, self._acquaintances = timing, random, acquaintances
         self.leader: str | None = None
@@ -429,7 +430,7 @@ class Raft:
             self.panel,
             self._acquaintances,
             self._enter_term,
-            self._leap,
+            lambda recovery, waited_s: self.may_resume(recovery, self.state, waited_s),
             now,
         )
 

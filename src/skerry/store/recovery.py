@@ -18,8 +18,8 @@ not heard of. So the replica first leaps to a term past all of those, and never 
 The leap dismisses the witnesses, who must first store that. If they all missed it, and this disk
 later went back, they would show that the absent replica had missed nothing.
 
-A hub's only voter is a quorum by itself, but first hears its parent's nodes. If one stays silent,
-it leaps likewise, and stores where its log ended, so that the two can be compared later.
+A hub's only voter is a quorum by itself, but first hears its parent's nodes. To do without one, it
+leaps likewise, and stores where its log ended, for a later comparison.
 """
 
 import math
@@ -38,7 +38,6 @@ from skerry.store.messages import (
     Stage,
     Survey,
     SurveyReply,
-    node_of,
 )
 from skerry.store.stable import Stable
 from skerry.store.timing import Timing
@@ -46,7 +45,6 @@ from skerry.store.witnesses.evidence import Proof, Survivor, proof_in
 from skerry.store.witnesses.panel import Panel, in_force
 
 WITHOUT_WITNESSES = "if that cannot be mended, see `skerry group vouch --without-witnesses`"
-PARENT_PATIENCE_S = 3.0
 
 
 class Phase(Enum):
@@ -65,14 +63,14 @@ class Recovery:
         panel: Panel,
         acquaintances: Callable[[], Iterable[str]],
         enter_term: Callable[[int, float], None],
-        leap: Callable[[int], int],
+        may_resume: Callable[["Recovery", float], bool],
         now: float,
     ) -> None:
         self._stable, self._timing, self._random = stable, timing, random
         self._acquaintances, self._enter_term = acquaintances, enter_term
-        self._panel, self._term_past = panel, leap
-        # The replicas at its parent that it does without.
-        self._given_up: set[str] = set()
+        self._panel, self._may_resume = panel, may_resume
+        # The replicas at its parent that a hub of one does without, once it has stopped waiting.
+        self.given_up: set[str] | None = None
         self.phase = Phase.LEARN
         self.proof: Proof | None = None
         self._has_mark = False
@@ -95,9 +93,22 @@ class Recovery:
         return self.phase in (Phase.COPY, Phase.SEAL)
 
     @property
-    def voters(self) -> tuple[str, ...]:
+    def config(self) -> Config:
         """By the best log that it has heard of."""
-        return self._best()[2].voters
+        return self._best()[2]
+
+    @property
+    def heard(self) -> set[str]:
+        return set(self._replies)
+
+    @property
+    def is_vouched_for(self) -> bool:
+        return bool(self._word)
+
+    def do_without(self, silent: set[str], term: int) -> None:
+        self.given_up = silent | (self.given_up or set())
+        self._stable.learn_incarnations({VOUCHED: term})
+        self._enter_term(term, self._survey_began)
 
     def vouch(self, term: int, accepts_loss: bool, without_witnesses: bool = False) -> None:
         self._word[VOUCHED], self._tells_witnesses = term, not without_witnesses
@@ -167,7 +178,7 @@ class Recovery:
             stable.state.damaged, stable.state.stop_note = False, 0
             if self.source != stable.name:
                 stable.state.unchecked = None
-            if self._given_up and not stable.state.unchecked:
+            if self.given_up is not None and not stable.state.unchecked:
                 stable.state.unchecked = stable.log.position
             stable.is_dirty = True
 
@@ -178,12 +189,6 @@ class Recovery:
         config = self._best()[2]
         if not (voters := config.voters):
             return "no replica that answers holds any data; only `init` or a restore makes a group"
-        if voters == (self._stable.name,):
-            if not self._stable.state.damaged:
-                return "it is comparing its disk with its parent's copy"
-            return (
-                "its disk is empty or went back in time; see `skerry group restore --from-parent`"
-            )
         silent = [v for v in voters if v != self._stable.name and v not in self._replies]
         cause = (
             f"it restarted after a reboot or lost data, and needs to hear from {', '.join(silent)}"
@@ -310,20 +315,8 @@ class Recovery:
         if self._word[VOUCHED] > self._stable.state.term:
             self._enter_term(self._word[VOUCHED], now)
 
-    def _awaits_parent(self, now: float) -> bool:
-        far = set(filter(node_of, known := list(self._acquaintances())))
-        if len(known) > len(far) + 1 or not (silent := far - self._replies.keys() - self._given_up):
-            return False
-        stable = self._stable
-        if stable.state.damaged or now - self._survey_began < PARENT_PATIENCE_S:
-            return True
-        self._given_up |= silent
-        stable.learn_incarnations({VOUCHED: (term := self._term_past(stable.state.term))})
-        self._enter_term(term, now)
-        return False
-
     def _conclude(self, now: float) -> None:
-        if not self._word and self._awaits_parent(now):
+        if not self._may_resume(self, now - self._survey_began):
             return
         position, holder, config = self._best()
         if not self._has_evidence(config, now):

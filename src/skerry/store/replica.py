@@ -76,8 +76,8 @@ class Replica:
         self._loop, self._now = asyncio.get_running_loop(), runtime.clock.monotonic
         now = self._now()
         stable = Stable(rpc.name, loaded.state, loaded.log)
-        chance = runtime.random, runtime.secret_bytes
-        self.raft = Raft(stable, timing, *chance, self._acquaintances, now, self._leap)
+        known = self._acquaintances
+        self.raft = Raft(stable, timing, runtime.random, runtime.secret_bytes, known, now)
         self._reflexes = Reflexes(rpc, self.raft)
         self.machine = Machine(loaded.snapshot, now)
         self.deadlines = Deadlines(runtime.clock)

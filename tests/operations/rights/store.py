@@ -18,6 +18,7 @@ RIGHTS = {
     # A hub and its parent may make each of these but the status and the vouch, and no other site.
     "hubs.to_parent": set(),
     "hubs.if_there": set(),
+    "hubs.parents": set(),
     "hubs.to_hub": set(),
     "hubs.compare": set(),
     "hubs.snapshot_piece": set(),

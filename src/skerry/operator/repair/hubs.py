@@ -35,7 +35,7 @@ async def set_parent(crew: Crew, names: Sequence[str], to: str | None) -> dict[s
             chosen[hub.name] = to or min(_nearest_others(crew, hub), key=load.__getitem__)
             load[chosen[hub.name]] += 1
             if hub.parent != chosen[hub.name]:
-                crew.save(replace(hub, parent=chosen[hub.name]))
+                crew.save(replace(hub, parent=chosen[hub.name], former_parents=hub.parents))
     # A dead parent may have taken a region's majority with it.
     failures = await crew.brief(*chosen, *chosen.values()) if chosen else {}
     for name, cause in failures.items():
@@ -65,24 +65,25 @@ async def far_voter_for(crew: Crew, hub: Group) -> str:
 async def newest_at_parent(
     crew: Crew, hub: Group, statuses: list[Status], given_up: tuple[str, ...]
 ) -> bytes:
-    """The far replica moves between its parent's nodes, so each must be heard or given up."""
+    """The far replica moves between nodes and parents, so each place must be heard or given up."""
     if not hub.parent or len(hub.members) > 2:
         raise Invalid(f"{hub.name} is no hub of one or two servers, so no parent has a copy of it.")
-    everywhere = places(crew.operator.topology, hub)
+    everywhere = places(topology := crew.operator.topology, hub, since_turn=0)
     if unknown := set(given_up).difference(map(node_of, everywhere)):
-        raise Invalid(f"{listed(unknown)} is no node of {hub.parent}. Nothing was changed.")
-    held = await holdings(crew.rpc, asked := [n for n in everywhere if node_of(n) not in given_up])
-    if silent := [node_of(name) for name in asked if name not in held]:
+        raise Invalid(
+            f"{listed(unknown)} is no node of a parent of {hub.name}. Nothing was changed."
+        )
+    held = await holdings(crew.rpc, [name for name in everywhere if node_of(name) not in given_up])
+    newest = max(held, key=lambda name: held[name].last, default="")
+    # No parent that the hub had left by that copy's time can have a later one.
+    unheard = set(places(topology, hub, held[newest].turn if newest else 0)) - held.keys()
+    if silent := set(map(node_of, unheard)).difference(given_up):
         raise Unavailable(
             f"{listed(silent)} does not answer, and may hold the newest copy. Nothing was changed. "
             "Start it, or go on without its copy with --give-up-node."
         )
-    newest = max(held, key=lambda name: held[name].last, default="")
     if not (newest and any(held[newest].last)):
-        raise Conflict(
-            f"{hub.parent} has no copy of {hub.name}. Nothing was changed. If a former parent has "
-            "one, go back to it with `skerry site set-parent`. Or name a backup's file."
-        )
+        raise Conflict(f"No parent has a copy of {hub.name}. Nothing was changed. Name a backup.")
     # One of the hub's own disks may have survived, with writes that it made in a cut.
     sources = [newest, *(status.name for status in statuses if status.commit)]
     replicas = AnyReplica(crew.rpc)
