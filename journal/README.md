@@ -221,6 +221,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [A busy process read one message a turn](design/one-record-a-turn.md)
 - [A node refuses only for a queue that it has now](design/refuse-only-for-a-queue.md)
 - [One door](design/one-door.md)
+- [A week of audit trail](design/a-week-of-audit.md)
 - [A commit that goes on sooner without a late replica](design/late-replicas.md)
 - [A large lab's nodes wait while cores are idle](design/idle-cores-of-a-large-lab.md)
 

@@ -1,5 +1,6 @@
 import logging
 import os
+import time
 from urllib.parse import urlencode
 
 import pytest
@@ -9,6 +10,7 @@ from simulation.fleet.fleet import PASSWORD
 from skerry.compute.orders import HostChange
 from skerry.compute.site.host_admin import HostAdmin
 from skerry.monitoring import request_log
+from skerry.monitoring.audit import search as searches
 from skerry.monitoring.audit import shelves
 from skerry.monitoring.audit.search import Search, search_groups
 from skerry.store.operations import HAND_OVER, STATUS
@@ -147,6 +149,7 @@ def test_a_tenants_flood_is_bounded_and_pushes_out_no_admins_entry(node_with_fil
     fleet, directory = node_with_files
     monkeypatch.setattr(shelves, "FILE_BYTES", 1)
     monkeypatch.setitem(shelves.FILES_KEPT, "tenants", 3)
+    monkeypatch.setattr(shelves, "PACKED_BYTES_A_FILE", 0)
     fleet.admin.set_limits(fleet.tenant.project_id, cores=77)
     for number in range(10):
         fleet.tenant.destroy(f"flood-{number}")
@@ -155,6 +158,41 @@ def test_a_tenants_flood_is_bounded_and_pushes_out_no_admins_entry(node_with_fil
     assert search(fleet, "flood-9").entries
     assert not search(fleet, "flood-0").entries
     assert search(fleet, "os-quota-sets", only_admins=True).entries
+
+
+@pytest.fixture
+def packed(node_with_files, monkeypatch):
+    """Twenty entries, each in a file of its own, of which two are still plain."""
+    fleet, directory = node_with_files
+    monkeypatch.setattr(shelves, "FILE_BYTES", 1)
+    monkeypatch.setattr(shelves, "LEAST_FREE_SHARE", 0)
+    monkeypatch.setitem(shelves.FILES_KEPT, "tenants", 2)
+    for number in range(20):
+        fleet.tenant.destroy(f"old-{number:02}")
+    assert len(list(directory.glob("tenants-*.zst"))) == 18
+    return fleet, directory
+
+
+@pytest.mark.parametrize("bytes_a_scan", [1, 1000, 1 << 20])
+def test_packed_entries_are_found_in_as_many_rounds_as_it_takes(packed, monkeypatch, bytes_a_scan):
+    fleet, directory = packed
+    monkeypatch.setattr(searches, "BYTES_A_SCAN", bytes_a_scan)
+    entries = search(fleet, "old-").entries
+    assert [int(entry.action[-2:]) for entry in entries] == list(range(19, -1, -1))
+    assert search(fleet, "old-00").entries == entries[-1:]
+    assert search(fleet, "old-", before=entries[12].time).entries == entries[13:]
+    assert {path.stat().st_mode & 0o077 for path in directory.iterdir()} == {0}
+
+
+def test_packed_entries_go_after_a_week_or_when_the_disk_is_short(packed, monkeypatch):
+    fleet, directory = packed
+    for path in sorted(directory.glob("tenants-*.zst"))[:5]:
+        os.utime(path, (0, time.time() - shelves.KEPT_FOR_S - 1))
+    fleet.tenant.destroy("new")
+    assert len(search(fleet, "old-").entries) == 15
+    monkeypatch.setattr(shelves, "LEAST_FREE_SHARE", 1)
+    fleet.tenant.destroy("new")
+    assert not list(directory.glob("*.zst"))
 
 
 def test_a_torn_line_costs_only_itself(node_with_files):

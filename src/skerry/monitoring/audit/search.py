@@ -15,7 +15,7 @@ from skerry.mapper import Homes
 from skerry.monitoring.access import Onlookers
 from skerry.monitoring.audit.entries import Entry
 from skerry.monitoring.audit.receipts import Receipts
-from skerry.monitoring.audit.shelves import RECEIPTS, SERIES, Series, Shelf
+from skerry.monitoring.audit.shelves import RECEIPTS, SERIES, Shelf
 from skerry.monitoring.audit.trail import Trail
 from skerry.net.rpc import Method, nodes_and_operators
 from skerry.net.topology import Identity
@@ -31,6 +31,8 @@ OUT_OF_ORDER = 256
 # A launch that searches for a site leaves several receipts in one group.
 RECEIPTS_A_REQUEST = 4
 FOLLOWING_BYTES = 128 << 10
+# Of one series. A search then goes on in another round, so that each node answers in time.
+BYTES_A_SCAN = 320 << 20
 GROUPS_AT_ONCE = 128
 NODE_TIMEOUT_S = 3.0
 GROUP_TIMEOUT_S = 6.0
@@ -144,20 +146,36 @@ def _scan(shelf: Shelf, search: Search) -> Part:
     for kinds, each in ((SERIES, 1), (RECEIPTS, RECEIPTS_A_REQUEST)):
         for series in kinds[:1] if search.only_admins else kinds:
             newer = deque[str | None](maxlen=OUT_OF_ORDER)
-            found = _matches(shelf, series, search, newer)
+            reach = _Reach()
+            blocks = _blocks_near(shelf.blocks(series, search.before), search.before)
+            found = _matches(reach.within(blocks, search.before), search, newer)
             entries = list(islice(found, most := each * search.limit + OUT_OF_ORDER))
             times = sorted(entry.time for entry in entries)
-            whole_from = times[OUT_OF_ORDER] if len(entries) == most else ""
+            whole_from = times[OUT_OF_ORDER] if len(entries) == most else reach.whole_from
             parts.append(Part(entries, [], list(newer) if series in SERIES else [], whole_from))
     return _merged(parts, search.limit)
 
 
-def _matches(
-    shelf: Shelf, series: Series, search: Search, newer: deque[str | None]
-) -> Iterator[Entry]:
+class _Reach:
+    """How far back a scan has gone, if it has stopped short of the oldest block."""
+
+    whole_from = ""
+
+    def within(self, blocks: Iterator[bytes], before: str) -> Iterator[bytes]:
+        """It reads one block more than it vouches for, as entries may be a little out of order."""
+        left, reached = BYTES_A_SCAN, ""
+        for block in filter(None, blocks):
+            yield block
+            if left <= 0 and reached and reached < (before or "~"):
+                self.whole_from = reached
+                return
+            left, reached = left - len(block), _first_time(block)
+
+
+def _matches(blocks: Iterator[bytes], search: Search, newer: deque[str | None]) -> Iterator[Entry]:
     """Only the lines that hold the text are parsed."""
     needle = msgspec.json.encode(search.text)[1:-1] or b"{"
-    for block in _blocks_near(shelf.blocks(series), search.before):
+    for block in blocks:
         end = len(block)
         while (hit := block.rfind(needle, 0, end)) >= 0:
             start = block.rfind(b"\n", 0, hit) + 1
