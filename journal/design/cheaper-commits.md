@@ -49,8 +49,8 @@ but a hung disk could then stop the loop.
 
 **Bytecodes.** About half of what is left is Raft, the log and their messages, and no function but `Replica._advance` has over 4%. Tuning their Python got a twentieth of that.
 
-Both need fewer commits, or Raft's steady state in C. We see two ways to fewer:
+Both need fewer commits, or Raft's steady state in C.
 
-- **Let a boot's report wait 100 ms for a client's commit, not 10.** At 7 launches and 7 deletes a second, three in four would then share one, by estimate. A server would show
-  as `ACTIVE` about 50 ms later. It would not help a lone life.
+- **A boot's report now waits 100 ms for a client's commit, not 10,** at a site that writes over 16 entries a second. At 7 lives a second in the simulator, that took a life from 56,800 bytecodes, 11.2 syncs and 47.6 wake-ups
+  to 53,800, 9.5 and 42.1. The site's own nodes have 43,300 and 32.3 of those. A server shows as `ACTIVE` up to 90 ms later there. It does nothing for a lone life, so the ceilings stay.
 - **Commit reports on a majority only.** That breaks what lets a site resume with a dead machine, so it was not tried.

@@ -19,6 +19,8 @@ from skerry.runtime.errors import SkerryError, TooLarge
 # Reports wait for a client's write to share its commit, which is most of what either one costs.
 REPORTS_WAIT_S = 0.01
 REMOVALS_WAIT_S = 0.25
+# From so many entries a second, such a write is likely to come soon enough for a boot's report too.
+BUSY_ENTRIES_PER_S, BUSY_REPORTS_WAIT_S, RATE_OVER_S = 16, 0.1, 2.0
 # A report may read far more than it writes, and a leader that is silent for long is deposed.
 LONGEST_BATCH_S = 0.05
 
@@ -43,6 +45,7 @@ class Reports:
         self._homes, self._books, self._live, self._end = homes, books, live, end
         self._open = _Batch()
         self._now = homes.runtime.clock.monotonic
+        self._wait_s, self._rated = REPORTS_WAIT_S, (self._now(), math.inf)
 
     def add(self, session: int, reports: list[Report]) -> None:
         batch, wait_s = self._open, REMOVALS_WAIT_S
@@ -50,10 +53,18 @@ class Reports:
             batch.untaken.append((session, report))
             batch.sessions[session] = None
             if report.power != "absent":
-                wait_s = REPORTS_WAIT_S
+                wait_s = self._usual_wait_s()
         if wait_s < batch.wait_s:
             batch.wait_s = wait_s
             self._commit(batch, wait_s)
+
+    def _usual_wait_s(self) -> float:
+        since, before = self._rated
+        if (now := self._now()) - since >= RATE_OVER_S:
+            self._rated = now, (written := self._homes.replica.last_written)
+            is_busy = written - before >= BUSY_ENTRIES_PER_S * (now - since)
+            self._wait_s = BUSY_REPORTS_WAIT_S if is_busy else REPORTS_WAIT_S
+        return self._wait_s
 
     def _commit(self, batch: _Batch, wait_s: float) -> None:
         taken = self._homes.write_soon(partial(self._take, batch), wait_s)
