@@ -45,7 +45,14 @@ This is `benchmarks/collapse.py --sites 14 --hosts 20 --squeeze-to 1`, on seed 8
 The third row's code refused a new lane sooner than today's does. **The target of 90% and 65% is not met,** and the slowest refusals are slower than the window's. Polls and deletes now wait their 8 and 3 s there, which is the likely cause.
 In the simulator, a starved site with 20 projects serves more reads than with the window, and in one of three loads far fewer launches within 2 s: 2% against 30%.
 
+A node that keeps being stopped narrows too, as time that its machine's host takes is no wait for a core. Narrowing every late node was worse: one that is merely full is late from its refusals, and served half as many launches or fewer.
+
 Rests had gained half again in a prototype, which also lengthened the kernel's time slice. They showed no gain here, so they are not in.
+
+## Pacing in a general overload
+
+In the simulator, four equal projects at three times their usual load were all paced, and then all reined. Each filled some fifth of a second, and a paced project stayed so while it waited.
+A project is now paced only while it has had a third of all projects' use over the last second. On three seeds, that took the launches served from 59, 25 and 39% to 64, 73 and 71%.
 
 ## Handshakes
 

@@ -90,6 +90,8 @@ class Gateway:
         wrong with a glance, the request takes the usual way and ends there.
         """
         request.id = f"{self._id_stem}{self._random_bits(12):03x}-{self._random_bits(48):012x}"
+        if self._door.is_shutting and (refusal := self.porter.refusal_of(request)):
+            return respond(refusal)
         began_at = self._now() - request.waited_s
         if request.method == "GET" and not request.body:
             may = False

@@ -8,7 +8,7 @@ import re
 from collections.abc import Callable
 
 from skerry.api.errors import RETRY_AFTER_S, fault_response
-from skerry.api.messages import JSON, Request
+from skerry.api.messages import JSON, Request, Response
 from skerry.api.routing import Access, Route
 from skerry.monitoring.metrics import MAX_UNCOUNTED, Meter
 from skerry.runtime import Runtime
@@ -42,7 +42,8 @@ class Porter:
     ) -> None:
         self.door, self._meter, self._project_of = door, meter, project_of
         self._wall, self._random_bits = runtime.clock.wall, runtime.random.getrandbits
-        self._replies = [_whole_reply(message, id_stem) for message in (OVERLOADED, TOO_MUCH)]
+        self._bodies = [fault_response(429, why, _SERVERS).body for why in (OVERLOADED, TOO_MUCH)]
+        self._replies = [_whole_reply(body, id_stem) for body in self._bodies]
 
     def kind_of(self, request: Request, route: Route) -> Kind:
         """Of a request that takes a turn."""
@@ -65,23 +66,35 @@ class Porter:
 
     def turn_away(self, line: bytes, headers: dict[str, str]) -> bytes | None:
         """A whole reply, if the door refuses a request with this first line."""
+        is_flood = self._refuses(line, headers, is_parsed=False)
+        return None if is_flood is None else self._replies[is_flood] % self._random_bits(48)
+
+    def refusal_of(self, request: Request) -> Response | None:
+        """The same for one that had to be parsed, as when its body came apart from its head."""
+        line = f"{request.method} {request.path} HTTP/1.1".encode(errors="replace")
+        if (is_flood := self._refuses(line, request.headers, is_parsed=True)) is None:
+            return None
+        headers = {"Retry-After": f"{RETRY_AFTER_S}", "X-OpenStack-Request-Id": request.id}
+        return Response(429, self._bodies[is_flood], headers)
+
+    def _refuses(self, line: bytes, headers: dict[str, str], is_parsed: bool) -> bool | None:
+        """None lets it go on. Otherwise, whether its project is a flood."""
         if not (match := _COMMON_LINE(line)):
             return None
         kind, method, pattern = _COMMON[match.lastindex]
         if kind is GLANCE and self.is_new(match[1]):
             return None
         project_id = self._project_of(headers)
-        if not (project_id and self.door.turns_away(project_id, kind, is_parsed=False)):
+        if not (project_id and self.door.turns_away(project_id, kind, is_parsed)):
             return None
         uncounted = self._meter.uncounted
         uncounted.append((method, pattern, 429, False, 0.0))
         if len(uncounted) >= MAX_UNCOUNTED:
             self._meter.add_up()
-        return self._replies[self.door.is_flood(project_id)] % self._random_bits(48)
+        return self.door.is_flood(project_id)
 
 
-def _whole_reply(message: str, id_stem: str) -> bytes:
-    body = fault_response(429, message, _SERVERS).body
+def _whole_reply(body: bytes, id_stem: str) -> bytes:
     head = (
         f"HTTP/1.1 429 Too Many Requests\r\nRetry-After: {RETRY_AFTER_S}\r\n"
         f"X-OpenStack-Request-Id: {id_stem}000-%012x\r\n"

@@ -28,6 +28,9 @@ ROOM_SHARED, ROOM_ALONE = 0.7, 0.95
 ROOM_SHORT_HANDED = 1.0
 # A project is never held below this share of the core, nor below this share of all projects' use.
 LEAST_SHARE, FAIR_SHARE = 0.1, 0.4
+# Nor is it paced while it has had less than this of all projects' use over COST_MEMORY_S. In a
+# general overload each project fills some moment, and the door's lanes are fair to them all.
+LEAST_FLOOD = 0.33
 # A project is alone once no other has been seen for this long.
 COMPANY_S, MAX_SEEN = 2.0, 256
 # A paced project may catch up by this much, since timers ring late.
@@ -78,6 +81,7 @@ class Charges:
         self._leader: str | None = None
         self._catches_up_until = -math.inf
         self._shares: dict[str, float] = {}
+        self._lately_s: dict[str, float] = {}
         # Since the last review. Work that no project caused is under None.
         self._spent_s: dict[str | None, float] = {}
 
@@ -139,8 +143,12 @@ class Charges:
         self._note_company([*self.seen, *filter(None, spent_s)], now)
         self._shares, everybodys = shares, sum(shares.values())
         kept = math.exp(-span_s / COST_MEMORY_S)
+        lately_s = {name: cpu_s * kept for name, cpu_s in self._lately_s.items() if cpu_s > 1e-4}
+        for name in filter(None, spent_s):
+            lately_s[name] = lately_s.get(name, 0.0) + spent_s[name]
+        self._lately_s, flood_s = lately_s, LEAST_FLOOD * sum(lately_s.values())
         for name, pace in list(self.paced.items()):
-            if now - pace.waited_at > RELEASE_AFTER_S:
+            if now - pace.waited_at > RELEASE_AFTER_S or lately_s.get(name, 0.0) < 0.9 * flood_s:
                 del self.paced[name]
                 continue
             pace.spent_s, pace.begun = pace.spent_s * kept + spent_s.get(name, 0), pace.begun * kept
@@ -152,7 +160,9 @@ class Charges:
             # Pacing has its own cost, which would keep a core with little to spare full.
             least = ROOM_SHARED if self.is_short_handed() else LEAST_SHARE
             for name, share in shares.items():
-                is_new = share > least and name not in self.paced
+                is_new = (
+                    share > least and name not in self.paced and lately_s.get(name, 0) > flood_s
+                )
                 if is_new and share > self._allowed(name, everybodys):
                     self.paced[name] = Pace(now)
                     self._counts["projects_paced"] += 1

@@ -6,7 +6,7 @@ which it sets often only while they are late. In time it sends a share of other 
 to the rest of its group.
 
 A *crowded* one spends much of its time waiting for a core, and little of it running. That only
-makes it more patient with others. One that is both is *starved*, and narrows its door (`door.py`).
+makes it more patient with others. One that is both, or keeps being stopped, narrows its door.
 """
 
 import asyncio
@@ -127,7 +127,9 @@ class Strain:
             ran_s, waited_s = total.ran_s - before[1].ran_s, total.waited_s - before[1].waited_s
             latest = _how_far(waited_s - FAIR_WAIT * ran_s, 0.0, span_s)
             self.crowding += (latest - self.crowding) * -math.expm1(-span_s / CROWDING_MEMORY_S)
-            self._narrow(latest > CROWDED, ran_s + waited_s > SATURATED * span_s)
+            # Time that a machine's host takes shows only as lateness with little running.
+            is_stopped = self.shed_share > 0 and ran_s < span_s / 3
+            self._narrow(is_stopped or latest > CROWDED, ran_s + waited_s > SATURATED * span_s)
 
     def _narrow(self, is_crowded: bool, is_saturated: bool) -> None:
         excess_s = self._samples[-1] - SHED_FROM_S
