@@ -27,7 +27,7 @@ from skerry.lab.bench.calls import LARGE_PAGE, PAGE, POLL_OVERLAP_S
 from skerry.lab.bench.driver import LARGE_PAGE_SHARE, POLL_SHARE
 from skerry.lab.bench.workload import LIFE_SIGMA, MEAN_LIFE_S
 from skerry.lab.geography import round_trip_ms
-from skerry.listing import ListQuery, RegionListing, SiteListing
+from skerry.listing import ListQuery, RegionListing, SiteListing, TenantFile
 from skerry.listing.copies.index import Index
 from skerry.listing.polling.voters import Voter
 from skerry.listing.routes import index_line, index_members
@@ -103,6 +103,9 @@ class Peak:
             process.runtime.spawn(
                 collect(rpc, *self.far_index, sites, self.cut, self.real), "publish"
             )
+            voter.denies = lambda lacking: sorted(lacking.keys() - self.cut)
+        else:
+            TenantFile(rpc, None)
         await rpc.listen(self.topology.member(rpc.name).lan)
         return listing
 
@@ -151,7 +154,7 @@ class Peak:
             query = ListQuery(project_id=self.load.projects[tenant], limit=limit)
 
             def record(done):
-                self.counts[kind, f"({done.error})" if done.error else "served"] += 1
+                self.counts[kind, type(done.error).__name__ if done.error else "served"] += 1
                 self.times[kind].append(done.ended_at - done.began_at)
                 if done.error and not isinstance(done.error, SkerryError):
                     raise done.error
