@@ -31,8 +31,9 @@ from skerry.runtime.errors import Invalid, SkerryError, Unavailable
 
 # Of sites, and as many again of late projects, which can take minutes.
 MAX_PULLS_PER_PUBLISHER = 8
-# A copy waits for its turn at no more publishers than this, while one of them is sending.
-MAX_QUEUES = 3
+# Once a copy waits its turn at so many publishers, and one is sending, only one in so many of the
+# others that offer it is tried. At a start or a heal, every peer offers every site.
+ENOUGH_QUEUES, SPREAD = 2, 8
 # At 250 ms and 1% loss a link carries 70 kB/s, so more are opened once a part has been slow. Each
 # costs its publisher a handshake, so all of its peers together open only so many.
 MAX_LINKS = 24
@@ -237,7 +238,8 @@ class Upstream:
             self._intake.lateness.note_offer(key, offer, self.publisher)
         if key not in self._gaps:
             queued, silent_at = self._intake.queued.setdefault(key, []), self._now() - SILENT_S
-            if len(queued) >= MAX_QUEUES and any(u.pulled_at > silent_at for u in queued):
+            is_spare = len(queued) >= ENOUGH_QUEUES and self._runtime.random.randrange(SPREAD)
+            if is_spare and any(u.pulled_at > silent_at for u in queued):
                 return
             queued.append(self)
             self._runtime.spawn(self._fill(key, self._gaps), "pull listing rows")
