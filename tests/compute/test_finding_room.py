@@ -125,3 +125,20 @@ def test_a_storm_of_launches_in_a_full_fleet_costs_its_sites_a_bounded_number_of
     callers = [node for group in fleet.groups for node in fleet.nodes(group)]
     assert max(calls_for_room([node]) for node in callers) <= rounds * 8
     assert calls_for_room(callers) < 3 * len(launches)
+
+
+@pytest.mark.parametrize("index_is_right", [True, False])
+def test_a_far_site_with_room_is_found_without_asking_every_region(make_fleet, index_is_right):
+    fleet = make_fleet(sites=24, regions=12, replicas=1)
+    topology = fleet.endpoint("site-001").program.homes.topology
+    roomy = topology.served_around("site-001")[-1]
+    fill_all_but(fleet, *[roomy] * index_is_right)
+    fleet.world.run_for(5)
+    if not index_is_right:
+        blocker = fleet.admin.list(f"availability_zone={roomy}").json["servers"][0]["id"]
+        fleet.admin.at(roomy).destroy(blocker).expect(204)
+    tenant = fleet.tenant.at("site-001")
+    nodes = [node for region in fleet.regions for node in fleet.nodes(region)]
+    assert site_of(tenant, tenant.launch(16).expect(202).id) == roomy
+    asked = {node.identity.name.partition("/")[0] for node in nodes if calls_for_room([node])}
+    assert len(asked) <= 4 if index_is_right else len(asked) > 8

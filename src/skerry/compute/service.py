@@ -91,7 +91,7 @@ class Compute:
         self._homes, self._directory, self._listing = homes, directory, listing
         self._copy = tokens.copy
         self._key_claims = KeyClaims(homes)
-        self._siting = Siting(homes, self._key_claims)
+        self._siting = Siting(homes, self._key_claims, listing.sites_with_room)
         self._affinity = Affinity(homes, tokens)
         self._site_number = homes.topology.group(homes.site).number
         self.hosts = HostAdmin(homes, tokens.copy)

@@ -16,7 +16,7 @@ from skerry.listing.copies.shelf import EVERY_PROJECT
 from skerry.listing.copies.site_copy import Quiet, Update
 from skerry.listing.polling.consensus import Span
 from skerry.listing.query import TO_HASH, ListQuery, Rendered, SiteSummary
-from skerry.models.servers import Server
+from skerry.models.servers import Server, Shape
 from skerry.models.size import Size
 from skerry.net.channel import MALFORMED, encode
 from skerry.net.rpc import Method
@@ -259,6 +259,8 @@ LOOK_UP: Method[LookUp, Answer] = Method("listing.look_up", LookUp, Answer, may_
 USE = Method[tuple[str, str], Answer]("listing.use", tuple[str, str], Answer, may_shed=True)
 PROVIDE: Method[Provide, Provided] = Method("listing.provide", Provide, Provided)
 ADD_UP: Method[AddUp, Totals] = Method("listing.add_up", AddUp, Totals, may_shed=True)
+# Bit n is set for each site in touch whose emptiest host had room for that.
+ROOMY = Method[Shape, bytes]("listing.roomy", Shape, bytes, may_shed=True, has_older_way=True)
 SUMMARIES: Method[str, list[SiteSummary]] = Method("listing.summaries", str, list[SiteSummary])
 
 _decode_updates = msgspec.msgpack.Decoder(list[Update]).decode

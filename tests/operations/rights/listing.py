@@ -14,6 +14,7 @@ RIGHTS = {
     "listing.push": NODES,
     "listing.confirm": NODES,
     "listing.provide": SITES,
+    "listing.roomy": SITES,
     "listing.add_up": SITES,
     # A node answers only itself and its workers.
     "listing.is_crowded": set(),

@@ -1,10 +1,12 @@
 """One launch's search for a site with room: the nearest sites, then whole regions, outwards.
 
+Before it asks all the regions of a large fleet, it asks those where the index last saw room.
+
 It ends in "no room" only when every site that has served has said so since the search began.
 """
 
 import asyncio
-from collections.abc import Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 
 from skerry.compute.launching import canvass
 from skerry.compute.launching.canvass import PATIENCE_S, Canvass, Question, Room
@@ -12,10 +14,13 @@ from skerry.compute.launching.delays import long_wait
 from skerry.compute.launching.nearness import NEAR_SITES, sites_near
 from skerry.compute.orders import LaunchOrder
 from skerry.mapper import Homes
+from skerry.models.servers import Shape
 from skerry.runtime.errands import time_left
 from skerry.runtime.errors import NoCapacity, Overloaded, OverQuota, Refused, Unavailable
 
 NEAR_REGIONS = 3
+# With no more far regions than this, all are asked at once.
+LIKELY_REGIONS = 3
 # When regions do not speak for their sites, the nearest so many of those are asked directly.
 MOST_ASKED_DIRECTLY = 32
 SITES_NAMED = 5
@@ -23,6 +28,9 @@ SITES_NAMED = 5
 MOST_RESERVES_TRIED = 4
 # Once some site has room, a launch that wants the nearest waits this long for nearer ones.
 NEARER_PATIENCE_S = 1.0
+
+# With bit n for site n.
+SitesWithRoom = Callable[[Shape], Awaitable[int]]
 
 
 def not_taken(site: str, refusal: Refused) -> Refused:
@@ -32,7 +40,15 @@ def not_taken(site: str, refusal: Refused) -> Refused:
 
 
 class Search:
-    def __init__(self, homes: Homes, sites: Canvass, regions: Canvass, question: Question) -> None:
+    def __init__(
+        self,
+        homes: Homes,
+        sites: Canvass,
+        regions: Canvass,
+        question: Question,
+        sites_with_room: SitesWithRoom | None = None,
+    ) -> None:
+        self._sites_with_room = sites_with_room
         self._homes, self._sites, self._regions, self._question = homes, sites, regions, question
         self._ranked = homes.topology.served_around(homes.site)
         self._scope = "in the fleet"
@@ -114,11 +130,30 @@ class Search:
         yield [self._sites.ask(site, question) for site in near]
         far = [site for site in self._undecided() if site not in near]
         regions = list(dict.fromkeys(topology.group(site).region for site in far))
-        for ring in self._in_rings(regions):
+        *rings, rest = self._in_rings(regions)
+        for ring in rings:
             yield [self._regions.ask(region, question) for region in ring]
+        if self._sites_with_room and len(rest) > LIKELY_REGIONS:
+            likely = list[str]()
+            finding = self._find_likely(self._sites_with_room, set(rest), likely)
+            yield [self._homes.runtime.spawn(finding, "ask the index for room")]
+            asked = likely.copy()  # The index may yet answer.
+            yield [self._regions.ask(region, question) for region in asked]
+            # A far region's answer takes two round trips.
+            yield from [[]] * (2 if asked else 0)
+            rest = [region for region in rest if region not in asked]
+        yield [self._regions.ask(region, question) for region in rest]
         for _ in range(round(canvass.SITE_TIMEOUT_S / PATIENCE_S)):
             yield []
         yield from self._ask_directly(near)
+
+    async def _find_likely(self, ask: SitesWithRoom, among: set[str], likely: list[str]) -> Room:
+        """Adds the nearest regions with such a site. It is only a hint, so it decides no site."""
+        roomy = await ask(self._question.flavor.shape)
+        sites = map(self._homes.topology.group, self._undecided())
+        regions = (s.region for s in sites if roomy >> s.number & 1 and s.region in among)
+        likely += list(dict.fromkeys(regions))[:LIKELY_REGIONS]
+        return {}
 
     def _ask_directly(self, asked: list[str]) -> Iterator[list[asyncio.Future[Room]]]:
         left_out = [site for site in self._undecided() if site not in asked]

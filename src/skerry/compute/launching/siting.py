@@ -19,7 +19,7 @@ from skerry.compute.launching.nearness import (
     room_near,
     sites_near,
 )
-from skerry.compute.launching.search import OrderedSearch, Search, not_taken
+from skerry.compute.launching.search import OrderedSearch, Search, SitesWithRoom, not_taken
 from skerry.compute.orders import Launched, LaunchOrder
 from skerry.compute.server_groups.affinity import Overtaken
 from skerry.mapper import Homes
@@ -51,8 +51,8 @@ class _Unkeyed:
 
 
 class Siting:
-    def __init__(self, homes: Homes, claims: KeyClaims) -> None:
-        self._homes, self._claims = homes, claims
+    def __init__(self, homes: Homes, claims: KeyClaims, sites_with_room: SitesWithRoom) -> None:
+        self._homes, self._claims, self._sites_with_room = homes, claims, sites_with_room
         self._clock = homes.runtime.clock
         self._sites, self._regions = canvass.of_sites(homes), canvass.of_regions(homes)
         canvass.serve_room(homes)
@@ -121,7 +121,7 @@ class Siting:
         if order.near or hinted or own:
             choices = hinted if order.near else first_choices(own, hinted)
             return OrderedSearch(*asking, order, choices, own)
-        return Search(*asking)
+        return Search(*asking, self._sites_with_room)
 
     async def survey(
         self, origin: str, names: list[str], question: canvass.Question | None

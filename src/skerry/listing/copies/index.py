@@ -16,6 +16,8 @@ from enum import Enum, auto
 from heapq import heappop, heappush
 from operator import attrgetter
 
+from msgspec.structs import replace
+
 from skerry.listing import deletions
 from skerry.listing.copies.relics import Relics
 from skerry.listing.copies.shelf import EVERY_PROJECT, Shelves
@@ -112,9 +114,10 @@ class Index:
             return []
         updates = []
         for site, revision, digest in zip(sites, quiet.revisions, quiet.digests, strict=True):
-            hosts = self.copies[site].hosts if site in self.copies else None
-            updates.append(Update(site, revision, digest, as_of, forgotten=0, omitted=revision))
-            updates[-1].hosts, updates[-1].part = hosts, self.part
+            update = Update(site, revision, digest, as_of, forgotten=0, omitted=revision)
+            if held := self.copies.get(site):
+                update.hosts, update.room = held.hosts, held.room
+            updates.append(replace(update, part=self.part))
         return self.advance(updates)
 
     def advance(self, updates: list[Update]) -> list[Update]:
@@ -128,7 +131,8 @@ class Index:
                 others.append(new)  # It may lack some graves.
             elif new.digest == copy.digest and not graves:
                 if new.as_of > copy.as_of:
-                    copy.revision, copy.hosts, copy.as_of = new.revision, new.hosts, new.as_of
+                    copy.revision, copy.as_of = new.revision, new.as_of
+                    copy.hosts, copy.room = new.hosts, new.room
                     dated.setdefault(new.as_of, []).append(new.site)
             elif (
                 new.revision > copy.revision
@@ -141,7 +145,8 @@ class Index:
                 self.state_before = Mark(copy.revision, copy.as_of)
                 copy.arrivals.note(now, copy.revision)
                 self.change(copy, rows, gone, new.revision, new.digest, graves)
-                copy.changed_at, copy.hosts, copy.as_of = now, new.hosts, new.as_of
+                copy.changed_at, copy.as_of = now, new.as_of
+                copy.hosts, copy.room = new.hosts, new.room
                 dated.setdefault(new.as_of, []).append(new.site)
             else:
                 others.append(new)
@@ -174,7 +179,7 @@ class Index:
                 copy.arrivals = Arrivals.from_ages(update.arrivals, now)
         version.as_of = update.as_of
         if not update.project:
-            copy.hosts = update.hosts
+            copy.hosts, copy.room = update.hosts, update.room
         self.hold(copy, copy.as_of)
         return Fit.APPLIED
 

@@ -25,6 +25,7 @@ from skerry.listing.rows import (
     key_of,
     project_of,
 )
+from skerry.models.servers import Shape
 from skerry.net.topology import INDEX_PARTS, IndexPart
 
 # Two routes from one site can give watermarks this far out of step with their revisions.
@@ -69,6 +70,8 @@ class Update(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     hosts: dict[str, str] | None = None
     # It is of this part of the site's projects, as if the site had no others.
     part: IndexPart = None
+    # What was free, a few seconds before, on the host with the most free cores.
+    room: Shape | None = None
 
     def gone_ids(self) -> list[bytes]:
         return list(dict.fromkeys(grave.id for grave in self.graves))
@@ -124,7 +127,7 @@ class Version:
 class SiteCopy(Version):
     __slots__ = (
         *("_digests", "_part_digests", "arrivals", "digest", "forgotten", "graves", "hosts"),
-        *("last_buried", "late", "losses", "number", "part", "rows", "unseen"),
+        *("last_buried", "late", "losses", "number", "part", "room", "rows", "unseen"),
     )
 
     def __init__(self, number: int, part: IndexPart = None) -> None:
@@ -140,6 +143,7 @@ class SiteCopy(Version):
         self.losses: dict[bytes, int] = {}
         self.arrivals, self.unseen = Arrivals(), Unseen()
         self.hosts: dict[str, str] | None = None
+        self.room: Shape | None = None
         self.digest = 0
         self.late: dict[bytes, Version] = {}
         # Of the projects that have lately been set apart.
@@ -165,7 +169,7 @@ class SiteCopy(Version):
         version = self.late.get(project, self)
         update = Update(self.number, version.revision, 0, version.as_of, project=project)
         update.forgotten, update.omitted = self.forgotten, self.last_buried
-        update.hosts, update.part = self.hosts, self.part
+        update.hosts, update.room, update.part = self.hosts, self.room, self.part
         if not project:
             for each in list(dict.fromkeys([*self.late, *apart]))[:MAX_LATE_PROJECTS]:
                 version = self.late.get(each, self)

@@ -26,7 +26,7 @@ from skerry.mapper import Homes
 from skerry.mapper.homes import StoredChange
 from skerry.models.deletions import Deletion
 from skerry.models.hosts import Host
-from skerry.models.servers import Server
+from skerry.models.servers import Server, Shape
 from skerry.runtime.errors import Invalid, Unavailable
 
 LOAD_ROWS_PER_TURN = 200
@@ -113,9 +113,15 @@ class Mirror:
             raise Invalid(why)
         return found
 
-    def read_hosts(self) -> dict[str, str]:
-        hosts = self._homes.local.query(Host)
-        return {host.name: host.status for host in hosts if host.status != "UP"}
+    def read_hosts(self) -> tuple[dict[str, str], Shape | None]:
+        """The status of each that is not up, and what is free on the one with most free cores."""
+        statuses, most, emptiest = {}, 0, None
+        for host in self._homes.local.query(Host):
+            if (status := host.status) != "UP":
+                statuses[host.name] = status
+            elif (cores := host.capacity.vcpus - host.used.vcpus) > most:
+                most, emptiest = cores, host
+        return statuses, emptiest.free if emptiest else None
 
     async def catch_up(self, project_id: str | None = None) -> None:
         """Make it hold what this replica has applied, which may be stale."""

@@ -31,6 +31,7 @@ from skerry.listing.endpoint.mirror import Mirror
 from skerry.listing.endpoint.plans import Route, plan_of, route_of
 from skerry.listing.endpoint.sources import Sources, Wanted
 from skerry.listing.protocol import (
+    ROOMY,
     SITE_PAGE,
     SUMMARIES,
     Codec,
@@ -46,14 +47,14 @@ from skerry.mapper import Homes, Reader
 from skerry.mapper.ages import BOUND_MS, AgedPage, Freshness, at_most_ms, some_of
 from skerry.mapper.fleet import FleetReader, Source
 from skerry.mapper.plan import Plan
-from skerry.models.servers import Server, site_number_of
+from skerry.models.servers import Server, Shape, site_number_of
 from skerry.models.size import Size
 from skerry.net.rpc import any_node
 from skerry.net.topology import Identity
 from skerry.runtime import Clock
 from skerry.runtime.disk import Disk
 from skerry.runtime.errands import time_left
-from skerry.runtime.errors import Elsewhere, Unavailable
+from skerry.runtime.errors import Elsewhere, SkerryError, Unavailable
 
 
 @asynccontextmanager
@@ -198,12 +199,19 @@ class SiteListing:
             summary = known.get(site.name) or SiteSummary(site.name, None, 0)
             if site.number == self._number and is_fresh:
                 summary = SiteSummary(
-                    site.name, 0, len(self._mirror.copy.rows), self._mirror.read_hosts()
+                    site.name, 0, len(self._mirror.copy.rows), self._mirror.read_hosts()[0]
                 )
             elif summary.age_ms is not None:
                 summary = replace(summary, age_ms=summary.age_ms + elapsed_ms)
             summaries.append(summary)
         return summaries
+
+    async def sites_with_room(self, shape: Shape) -> int:
+        """Bit n is set if site n had room for that a few seconds ago. Others may have some too."""
+        with suppress(SkerryError):
+            found = await self._indexes.ask_any(ROOMY, shape, self._topology.index_parts()[0])
+            return int.from_bytes(found or b"")
+        return 0
 
     def note_write(self, server: Server) -> None:
         """Another site returned this server to this endpoint. It may be DELETED."""

@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from functools import partial
+from functools import lru_cache, partial
 from hashlib import blake2b
 from typing import NamedTuple
 
@@ -35,6 +35,7 @@ from skerry.listing.protocol import (
     PAGE,
     POLL,
     PROVIDE,
+    ROOMY,
     SUMMARIES,
     USE,
     AddUp,
@@ -49,10 +50,10 @@ from skerry.listing.protocol import (
     first_that_fit,
 )
 from skerry.listing.query import BOUND_MS, ListQuery, SiteSummary
-from skerry.listing.rounds import BOUND_S, DOUBTED_S
+from skerry.listing.rounds import BOUND_S, DOUBTED_S, ROUND_S
 from skerry.mapper import Homes
 from skerry.mapper.ages import MAX_DRIFT, at_most_ms
-from skerry.models.servers import site_number_of
+from skerry.models.servers import Shape, site_number_of
 from skerry.net.rpc import any_node, nodes_and_operators
 from skerry.net.topology import Identity, IndexPart
 from skerry.runtime.budget import Budget
@@ -67,6 +68,8 @@ RENDERED_PER_S, RENDERED_AT_ONCE = 200, 5000
 RENDERED_PER_KEPT = 1 / 8
 # For the votes that let a poll leave a site out. Another node may have them, or have the site.
 AWAIT_VOTES_S = 4.0
+# Finding room visits every site, so it is done once a round for each of so many shapes.
+SHAPES_KEPT = 64
 
 
 class _Standing(NamedTuple):
@@ -105,9 +108,11 @@ class RegionListing:
         self._doubts = Doubts(homes.rpc, self.index, self._lateness)
         self._renderings = Renderings(styles or {})
         self._rendering = Budget(self._clock, RENDERED_PER_S, RENDERED_AT_ONCE)
+        self._roomy = lru_cache(SHAPES_KEPT)(self._find_room)
         self._provisions = Provisions(self._clock, self.index, self._tenancies, self._codec)
         homes.rpc.serve(ADD_UP, self._serve_add_up, lambda peer: peer.role == "site")
         homes.rpc.serve(PROVIDE, self._serve_provide, lambda peer: peer.role == "site")
+        homes.rpc.serve(ROOMY, self._serve_roomy, lambda peer: peer.role == "site")
         homes.rpc.serve(PAGE, self._serve_page, any_node)
         homes.rpc.serve(POLL, self._serve_poll, any_node)
         homes.rpc.serve(FLEET_TIME, self._serve_time, any_node)
@@ -387,6 +392,17 @@ class RegionListing:
                 )
             )
         return summaries
+
+    async def _serve_roomy(self, _site: Identity, shape: Shape) -> bytes:
+        self._require_ready()
+        await self._readers.turn(None)
+        return self._roomy(shape, int(self._clock.monotonic() / ROUND_S))
+
+    def _find_room(self, shape: Shape, _round: int) -> bytes:
+        oldest, copies = self._clock.monotonic() - BOUND_S, self.index.copies.values()
+        fit = (c for c in copies if c.room and c.as_of > oldest and c.room.covers(shape))
+        sites = sum(1 << copy.number for copy in fit)
+        return sites.to_bytes(sites.bit_length() // 8 + 1)
 
     def _require_ready(self) -> None:
         if not self.collection.is_ready:

@@ -69,7 +69,7 @@ class Feed:
             if self._lacks_servers():
                 self._hosts_read_at = -math.inf  # Its next push must have its hosts as they are.
             elif is_due and copy.revision != self._hosts_revision:
-                copy.hosts = self._mirror.read_hosts()
+                copy.hosts, copy.room = self._mirror.read_hosts()
                 self._hosts_read_at, self._hosts_revision = now, copy.revision
             self._publisher.publish([copy] if is_fresh and not self._lacks_servers() else [], part)
             await self._keep_up(rounds.until_next(self._beat_at[part], self._clock.monotonic()))

@@ -77,7 +77,7 @@ class Publisher:
         self.run = int.from_bytes(rpc.runtime.secret_bytes(6))
         self._leases: dict[str, _Lease] = {}
         self._published: defaultdict[IndexPart, dict[int, int]] = defaultdict(dict)
-        self._hosts: dict[int, dict[str, str] | None] = {}
+        self._summaries: dict[int, object] = {}
         self._pushes = 0
         self._transfers = Transfers(rpc, index, codec, self.run)
         # Any node of a region may try a pull from an index: see `second_opinions.py`.
@@ -138,7 +138,8 @@ class Publisher:
     def _pack_with_quiet(self, revisions: dict[SiteCopy, int], part: IndexPart) -> Push:
         changed, groups = {}, dict[float, Quiet]()
         for copy, revision in revisions.items():
-            is_same = revision == copy.revision and copy.hosts == self._hosts.get(copy.number)
+            summary = copy.hosts, copy.room
+            is_same = revision == copy.revision and summary == self._summaries.get(copy.number)
             is_plain = copy.part == part and not copy.late
             if is_same and is_plain and (self._pushes + copy.number) % FULL_EVERY:
                 as_of = _rounded(copy.as_of)
@@ -147,7 +148,7 @@ class Publisher:
                 quiet.revisions.append(revision)
                 quiet.digests.append(copy.digest)
             else:
-                changed[copy], self._hosts[copy.number] = revision, copy.hosts
+                changed[copy], self._summaries[copy.number] = revision, summary
         return replace(self._pack(changed, part, is_rounded=True), quiet=list(groups.values()))
 
     def _pack(
