@@ -10,11 +10,11 @@ import msgspec
 from skerry.mapper import Homes, Record
 from skerry.mapper.homes import StoredChange
 from skerry.models.recovery import Deposit
+from skerry.recovery.deposits import trustee
 from skerry.recovery.deposits.quorums import Sites
 from skerry.recovery.deposits.seals import Digest, seal, sealed_digest
 from skerry.recovery.deposits.trustee import (
     OPEN,
-    PAGE_BYTES,
     STORE,
     TIMEOUT_S,
     Batch,
@@ -25,6 +25,8 @@ from skerry.runtime.backoff import Backoff
 from skerry.runtime.errors import SkerryError, Unavailable
 
 FIRST_RETRY_S, LAST_RETRY_S = 0.05, 1.0
+MOST_PAGES, PROMPT_S = 4, 0.5
+"""A link that answers so soon is sent more at once. That holds a trustee's loop for some 10 ms."""
 NO_REVISION = -1
 _REVISION = attrgetter("revision")
 
@@ -44,7 +46,7 @@ class Sender:
         self._held = Deposit(region=homes.group)
         # What the next seal builds on. None of it rests on the trustee's word.
         self._digest, self._epoch, self._counts = Digest(), 0, False
-        self._sealed_as = b""
+        self._sealed_as, self._pages = b"", 1
         self._woken, self._must_write = asyncio.Event(), False
         self._backoff = Backoff(homes.runtime.random, FIRST_RETRY_S, LAST_RETRY_S)
         # The sealed copy there has every change up to this revision, and so will any later one.
@@ -111,7 +113,7 @@ class Sender:
         for kind in self._kinds:
             start = kind.schema.primary.prefix
             end = start[:-1] + b"\1"
-            while page := first_page(view.scan(start, end), size_of):
+            while page := first_page(view.scan(start, end), size_of, self._pages):
                 self._digest = self._digest.after(page)
                 await self._write(Batch(held.stamp, held.revision, [*page]))
                 start = page[-1][0] + b"\0"
@@ -124,7 +126,7 @@ class Sender:
         """Returns if the changes that it needs are no longer kept."""
         while (changes := self._changes(since)) is not None:
             self._woken.clear()
-            held, some = self._held, _first_transactions(changes)
+            held, some = self._held, _first_transactions(changes, self._pages)
             is_level = len(some) == len(changes)
             since = self._homes.local.revision if is_level else some[-1].revision
             is_told = (held.generation, held.trustees) == (generation, self._named)
@@ -153,8 +155,14 @@ class Sender:
 
     async def _write(self, batch: Batch) -> None:
         # A full page has three times as long, or on a thin link it could be sent again for ever.
-        timeout_s = TIMEOUT_S * (1 + 2 * min(len(msgspec.msgpack.encode(batch)) / PAGE_BYTES, 1))
+        timeout_s = TIMEOUT_S * (
+            1 + 2 * min(len(msgspec.msgpack.encode(batch)) / trustee.PAGE_BYTES, 1)
+        )
+        now, pages, self._pages = self._homes.runtime.clock.monotonic, self._pages, 1
+        prompt_until = now() + PROMPT_S
         self._held, self._must_write = await self._homes.write(self._site, STORE, batch, timeout_s)
+        if now() < prompt_until and sum(map(size_of, batch.rows)) >= pages * trustee.PAGE_BYTES / 2:
+            self._pages = min(2 * pages, MOST_PAGES)
         self._note()
 
     def _note(self, level_at: int = 0) -> None:
@@ -165,7 +173,7 @@ class Sender:
         self._on_news()
 
 
-def _first_transactions(changes: list[StoredChange]) -> list[StoredChange]:
+def _first_transactions(changes: list[StoredChange], pages: int) -> list[StoredChange]:
     """Whole ones, so that a copy is always a state that the region was in."""
     transactions = (list(group) for _, group in groupby(changes, _REVISION))
     seen = set[bytes]()
@@ -176,7 +184,7 @@ def _first_transactions(changes: list[StoredChange]) -> list[StoredChange]:
         seen.update(change.key for change in transaction)
         return size
 
-    some = first_page(transactions, new_bytes)
+    some = first_page(transactions, new_bytes, pages)
     return [change for transaction in some for change in transaction]
 
 

@@ -143,8 +143,8 @@ def _read(reader: Reader, place: Place) -> list[Row]:
     return first_page(((row.key, row.body) for row in rows), size_of)
 
 
-def first_page(items: Iterable[T], measure: Callable[[T], int]) -> list[T]:
-    return list(until_full(items, measure, PAGE_BYTES))
+def first_page(items: Iterable[T], measure: Callable[[T], int], pages: int = 1) -> list[T]:
+    return list(until_full(items, measure, pages * PAGE_BYTES))
 
 
 def size_of(row: tuple[bytes, bytes | None]) -> int:
