@@ -7,6 +7,7 @@ from contextlib import AbstractContextManager, ExitStack, contextmanager
 from types import ModuleType
 from unittest.mock import patch
 
+from skerry.mapper import replace
 from skerry.recovery.deposits.trustee import _doubted
 
 SMALL_VALUES: dict[str, tuple[float, ...]] = {
@@ -66,11 +67,15 @@ def shipped_sizes() -> Iterator[None]:
         yield
 
 
-def deposits_lost() -> AbstractContextManager[object]:
-    """A region that goes back finds no copy that counts, as if its trustees had lost power too."""
+def deposits_lost(were_restored: bool = False) -> AbstractContextManager[object]:
+    """A region that goes back finds no copy that counts: its trustees lost power or went back."""
     module, name = _place("recovery.deposits.taking_back.if_sealed")
     if_sealed = getattr(module, name)
-    return patch.object(module, name, lambda *shown: _doubted(if_sealed(*shown)))
+    return patch.object(
+        module,
+        name,
+        lambda *shown: replace(_doubted(if_sealed(*shown)), was_restored=were_restored),
+    )
 
 
 @contextmanager
@@ -82,5 +87,5 @@ def shrunk_limits(chance: random.Random, but: tuple[str, ...]) -> Iterator[None]
             if chance.random() < share and path not in but:
                 patches.enter_context(patch.object(*_place(path), chance.choice(values)))
         if chance.random() < SHARE_WITH_LOST_DEPOSITS:
-            patches.enter_context(deposits_lost())
+            patches.enter_context(deposits_lost(were_restored=chance.random() < 0.5))
         yield

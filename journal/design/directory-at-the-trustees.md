@@ -85,13 +85,18 @@ Marks cost an edit one more round trip, and it takes four to six today. A mark i
 Packing by itself, which compresses an answer once for all who ask, took a region from 98 kB to 50 and cost it about 5 ms.
 A region's deposits grow with its own changes, so they are a twentieth of this among 250 regions.
 
+With 250 logs and the same rate, a site's three nodes spent 10 to 12 ms a second on storing the changes, where they spent 25 to 30 (three runs each). Ready-made rows would take 4 to 5.
+
+With 50,000 projects in one simulated region, each with a user and a role, a site stores 40 MB of records, and a trustee 52 MB more. That trustee's node started in 0.5 s of CPU, and took 137 MB for its store.
+The region's node stores 155 MB, took 257, and needed 5.2 s of CPU to start and go through its ledgers. Each is one run.
+
 ## What it costs
 
 - A change needs three of five trustees, where half of the keepers or any other region would do. Two sites of four that fail within 20 s of each other stop it.
 - A new project takes one more round trip, as its mark follows its ledger. A change reaches other sites one round trip later.
 - A restore needs all but one trustee before the directory serves. After a power cut of the whole fleet no copy counts, and one dead site would have frozen it.
   So the region now salvages once every trustee has answered, or all but one if all of those lost power. Rights are still counted at every site.
-- During an upgrade, a new site shows what a region of 0.8.0 has yet to confirm, unless the regions go first.
+- During an upgrade, a new site shows what a region of 0.8.0 has yet to confirm, and an old site cannot read a deposit. So an ending then also hurries the 100 nearest sites.
 
 ## What stays, and why
 
@@ -109,9 +114,11 @@ A region's deposits grow with its own changes, so they are a twentieth of this a
 - I let networks be salvaged before the directory, which judges them. A router was lost.
 - I first salvaged as soon as two trustees doubted their copies. An existing test showed the change that only those two and a cut site had.
 - With no bound on the queue, a slow trustee made every edit end in 504 and take effect later. A home now refuses behind 16 old changes.
+- A recount's rows kept the directory waiting behind them, in a seed with small pages. A prompt trustee is now sent up to four pages at once. The simulator's small page also went from 300 bytes to 3,000, as a mark alone is over 800. `test_silent_homes.py` still has pages smaller than a mark.
 
 ## What is left
 
+- Ready-made rows would save a site about 6 ms a second at 100 projects a second. Any change of the directory also makes a node check each cached token again.
 - A copy that is sealed during a recount names no trustees. So a second loss while a dead site holds that recount up leaves the directory waiting for that site.
 - Once no fleet can have 0.8.0's deposits, the search of the sites can go, with `--trust`. The map must then come from the operator alone.
 - `NameClaim` is not deposited, so a region that reboots still waits for every other region.

@@ -227,3 +227,17 @@ def test_a_revocation_outlives_every_region_though_no_feed_has_run(
     lose(fleet, HOME, OTHER, and_keepers=and_keepers)
     fleet.world.run_for(BOUND_S)
     assert honouring(fleet, leaver) == []
+
+
+def test_a_revocation_outlives_the_only_region_at_sites_of_the_last_release(
+    make_fleet, monkeypatch
+):
+    """They cannot read its deposit."""
+    fleet = make_fleet(sites=6, regions=1)
+    monkeypatch.setattr("skerry.directory.beside_0_8.fleet_uses", lambda *_: False)
+    monkeypatch.setattr("skerry.directory.marks.is_genuine", lambda *_: False)
+    monkeypatch.setattr(FeedSource, "_read", lambda *_: asyncio.Event().wait())
+    leaver = revoke_unheard(fleet, OTHER)
+    kill(fleet, OTHER)
+    fleet.world.run_for(BOUND_S)
+    assert 200 not in statuses(fleet, leaver)

@@ -26,6 +26,7 @@ STALE_S = 4.0
 """Such a region asks a home again only once its stamp is 2.5 s old."""
 READ_TIMEOUT_S = 12.0
 PAUSE_S, REGIONS_AFTER_S = 0.02, 1.0
+SITES_HURRIED = 100
 
 _POLL = Method[list[Cursor], list[LogBatch]]("directory.poll", list[Cursor], list[LogBatch])
 _ENDS = Method[None, dict[str, list[Stamp]]]("directory.ends", None, dict[str, list[Stamp]])
@@ -99,6 +100,18 @@ def hold_for_editor(homes: Homes, reader: Reader, cursors: list[Cursor]) -> None
     )
     if is_older and log.position(reader, origin).sequence < log.end_of(reader, origin):
         raise Lagging(f"{homes.group} awaits its trustees.", partial(asyncio.sleep, PAUSE_S))
+
+
+async def hurry_sites(homes: Homes, within_s: float) -> None:
+    """After a change that may end access. Such a site cannot read a deposit if the regions fail."""
+
+    async def hurry(site: str) -> None:
+        with suppress(SkerryError):
+            await homes.rpc.call_group(site, COPY_NOW, homes.group, within_s, HEDGE_AFTER_S)
+
+    if not fleet_uses(homes.local, V0_9):
+        sites = homes.topology.served_around(homes.group)[:SITES_HURRIED]
+        await asyncio.gather(*(hurry(s) for s in sites if not homes.rpc.is_out_of_reach(s)))
 
 
 async def confirm(homes: Homes, home: str, ends_access: bool) -> int:

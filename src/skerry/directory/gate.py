@@ -173,6 +173,8 @@ class Gate:
         with suppress(TimeoutError):
             async with asyncio.timeout(TIMEOUT_S):
                 await self.until_deposited(EVERY_TRUSTEE_WITHIN_S * ends_access)
+                if ends_access:
+                    await beside_0_8.hurry_sites(homes, EVERY_TRUSTEE_WITHIN_S)
                 if _undone_to(homes.local) == undone_to:
                     return undone_to
         raise Unavailable(f"The trustees of {homes.group} have yet to store it.")

@@ -28,7 +28,7 @@ from skerry.compute.sets.user_data import serve_user_data
 from skerry.compute.site.outlines import serve_outlines
 from skerry.compute.site.settings import SERVERS, awaited_host, unheard_host
 from skerry.compute.usage.told import serve_told_usage
-from skerry.directory import Directory, ticks
+from skerry.directory import Directory
 from skerry.directory.moves.heir import serve_moves
 from skerry.directory.taking_back import serve_taking_back
 from skerry.directory.upgrade import keep_format
@@ -139,7 +139,7 @@ async def start_node(
         else:
             TenantFile(rpc, disk)
         serve_second_opinions(rpc)
-        deposits = Deposits(homes, is_fleet_upgraded=ticks.has_begun)
+        deposits = Deposits(homes)
         serve_moves(homes, tokens.copy, deposits)
         serve_pins(homes, tokens, deposits)
         serve_region_room(homes)

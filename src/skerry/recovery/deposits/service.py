@@ -8,7 +8,7 @@ from functools import partial
 from itertools import compress, count
 from typing import TypeVar
 
-from skerry.mapper import Homes, Procedure, Reader, Record, RecordChange, Transaction
+from skerry.mapper import Homes, Procedure, Record, RecordChange, Transaction
 from skerry.mapper.ages import some_of
 from skerry.models.moves import Closure, Uncounted
 from skerry.models.recovery import Recovery, Trustees
@@ -71,7 +71,7 @@ def likely_trustees(topology: Topology, region: str) -> list[str]:
 
 
 class Deposits:
-    def __init__(self, homes: Homes, is_fleet_upgraded: Callable[[Reader], bool]) -> None:
+    def __init__(self, homes: Homes) -> None:
         self._homes = homes
         self._now = homes.runtime.clock.monotonic
         self._kinds: list[type[Record]] = []
