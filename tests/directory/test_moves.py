@@ -294,9 +294,11 @@ def test_two_lost_regions_are_named_together(make_fleet):
 
 
 def test_a_limit_that_is_passed_on_to_the_new_home_is_confirmed_there(make_fleet, monkeypatch):
-    fleet, awaited, await_copy = make_fleet(), [], usage.await_copy
+    fleet, awaited, await_copy = make_fleet(), [], usage.await_confirmation
     tenant, operator = tenant_homed_in(fleet, ONE, "web"), fleet.operator.program
-    monkeypatch.setattr(usage, "await_copy", lambda h, at: awaited.append(at) or await_copy(h, at))
+    monkeypatch.setattr(
+        usage, "await_confirmation", lambda h, at: awaited.append(at) or await_copy(h, at)
+    )
     order = Order((operator.topology.slots.slot_of(tenant.project_id),))
     fleet.operator.run(operator.write(TWO, INHERIT, order))
     fleet.world.run_until(lambda: store_of(fleet, ONE).query(Closure).first())

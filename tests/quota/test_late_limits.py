@@ -34,12 +34,12 @@ def test_a_holder_that_returns_at_the_last_moment_shifts_no_blame_to_others(flee
 
 
 def test_a_limit_that_has_been_copied_outwaits_a_slow_election(fleet, tenant, monkeypatch):
-    async def copy_and_stall(homes, region, usual=usage.await_copy):
+    async def copy_and_stall(homes, region, usual=usage.await_confirmation):
         copied = await usual(homes, region)
         for node in fleet.nodes(ledger_of(tenant)):
             fleet.world.after(0, node.pause)
             fleet.world.after(4, node.resume)
         return copied
 
-    monkeypatch.setattr(usage, "await_copy", copy_and_stall)
+    monkeypatch.setattr(usage, "await_confirmation", copy_and_stall)
     fleet.admin.at(FAR).set_limits(tenant.project_id, cores=200).expect(200)

@@ -213,7 +213,9 @@ def _survivors(entries: Sequence[LogEntry]) -> Iterator[int | None]:
 
 
 def a_step_of(entries: Iterable[E]) -> Iterator[E]:
-    return until_full(islice(entries, ENTRIES_A_STEP), size_of, log.MAX_BATCH_BYTES)
+    return until_full(
+        islice(entries, min(ENTRIES_A_STEP, log.MAX_BATCH_ENTRIES)), size_of, log.MAX_BATCH_BYTES
+    )
 
 
 def size_of(entry: LogEntry | OwnEntry) -> int:
