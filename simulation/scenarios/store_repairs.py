@@ -14,6 +14,7 @@ from simulation.world import Process
 from skerry.runtime.errors import SkerryError
 from skerry.store.founding import leap
 from skerry.store.operations import CHANGE_MEMBERS, FIND_LEADER, VOUCH, MemberChange, Vouch
+from skerry.store.witnesses.panel import in_force
 
 CALL_TIMEOUT_S = 2.0
 
@@ -35,12 +36,23 @@ async def keep_vouching(group: CounterGroup, is_careful: bool) -> None:
         for node in running:
             replica = node.program.replica
             if replica.is_recovering and not (is_careful and node.drive.was_tampered_with):
-                word = Vouch(replica.raft.state.damaged, term)
+                word = Vouch(replica.raft.state.damaged, term, _has_lost_its_witnesses(node))
                 group.note("FAULT %s at %s", word, node.name)
                 group.tally["vouches with a loss" if word.accept_loss else "vouches"] += 1
                 # A careful word must not reach the disk that this one is swapped for.
                 timeout_s = 0.01 if is_careful else CALL_TIMEOUT_S
                 client.begin(client.program.rpc.call(node.name, VOUCH, word, timeout_s))
+
+
+def _has_lost_its_witnesses(node: Process) -> bool:
+    """So many of their disks were emptied that no vouch can ever be stored with them."""
+    raft = node.program.replica.raft
+    witnessing = in_force(raft.recovery.config, raft.state)
+    kept = sum(
+        any(token.encode() in file for file in node.world.processes[host].drive.image().values())
+        for host, _, token in (seat.rpartition("#") for seat in witnessing.seats)
+    )
+    return bool(witnessing.seats) and kept < witnessing.must_store
 
 
 def lose_the_latest_disks(storm: Storm) -> None:
