@@ -193,6 +193,53 @@ def test_a_restore_hears_a_former_parent_that_may_have_the_newest_copy(hub):
     assert hub.name_of(server_id) == "moved"
 
 
+def spend_all(tenant, site):
+    count = 0
+    while tenant.at(site).launch(site=site).status == 202:
+        count += 1
+    return count
+
+
+@pytest.mark.parametrize("after_s", [0, 5])
+def test_it_pays_no_rights_that_its_parent_has_not_seen_it_pay(hub, after_s):
+    tenant = hub.fleet.new_tenant("limited", instances=10)
+    for server_id in [tenant.at(HUB).boot(site=HUB) for _ in range(10)]:
+        tenant.at(HUB).destroy(server_id).expect(204)
+    hub.world.run_for(1)
+    hub.office.stop(PARENT)
+    hub.world.run_for(after_s)
+    images = {each: each.drive.image() for each in (*hub.nodes, hub.agent)}
+    # Its region would otherwise have shown the loss, if that were over 2 s old.
+    hub.world.internet.blocked.update(
+        (hub.nodes[0].name, n.name) for n in hub.fleet.nodes("region-01")
+    )
+    elsewhere = spend_all(tenant, "site-002")
+    for process, image in images.items():
+        process.power_off()
+        process.drive.restore(image)
+    hub.world.internet.heal()
+    hub.office.start(PARENT)
+    hub.world.run_for(10)
+    hub.reboot(*images)
+    hub.until_whole()
+    hub.world.run_for(10)
+    assert elsewhere + spend_all(tenant, HUB) == 10
+
+
+def test_alone_it_still_fetches_rights_and_it_pays_once_its_parent_is_back(hub):
+    tenant = hub.fleet.new_tenant("limited", instances=4)
+    hub.office.stop(PARENT)
+    hub.world.run_for(5)
+    for server_id in [tenant.at(HUB).boot(site=HUB) for _ in range(4)]:
+        tenant.at(HUB).destroy(server_id).expect(204)
+    hub.world.run_for(1)
+    tenant.at("site-002").launch(site="site-002").expect(503)
+    hub.office.start(PARENT)
+    hub.until_whole()
+    hub.world.run_for(10)
+    assert spend_all(tenant, "site-002") == 4
+
+
 def test_a_bill_does_not_pass_over_what_a_lost_machine_did_alone(hub):
     hub.fleet.cut(HUB)
     hub.tenant.wait_for(hub.launch(), "ACTIVE")

@@ -34,7 +34,7 @@ class HubReplica(Replica):
             self.while_leading(self._placing.run)
             runtime.spawn(self._whereabouts.ask_for_parents(), "ask for the hub's parents")
         if self._servers == 1:
-            self.raft.may_resume = self._whereabouts.may_resume
+            self.raft.may_resume, rpc.is_alone = self._whereabouts.may_resume, self._is_alone
 
     @property
     def _servers(self) -> int:
@@ -45,6 +45,10 @@ class HubReplica(Replica):
         """Nothing can be sent to a far leader, which is about to hand over."""
         leader = self.raft.leader
         return None if leader and node_of(leader) else leader
+
+    def _is_alone(self) -> bool:
+        log = self.raft.log
+        return not (log.config.keeper and log.base_at(log.commit).config.keeper)
 
     def status(self) -> Status:
         if self._servers >= FEWEST_VOTERS or not (leadership := self.raft.leadership):

@@ -110,6 +110,8 @@ class Rpc(Server):
         self.can_take_posts: Callable[[], bool] = lambda: True
         # This group's voters, as far as this node's replica knows any.
         self.own_voters: Callable[[], Collection[str]] = tuple
+        # Whether this is a hub's only voter, whose latest commit may not be at its parent.
+        self.is_alone: Callable[[], bool] = lambda: False
         # The member through which another of this group is reached just now, if not directly.
         self.carrier_for: Callable[[str], str | None] = lambda _: None
         if any_node(self.identity):

@@ -2,7 +2,7 @@
 
 from collections import deque
 
-from skerry.models.quota import Pair
+from skerry.models.quota import NOTHING, Pair
 from skerry.models.size import Size
 from skerry.quota.memory import Memory
 from skerry.quota.notes import Ask, Counted, Note, Report
@@ -90,6 +90,8 @@ class Hand:
     def pay(self, ask: Ask, amount: Size, is_direct: bool = False) -> Size:
         purse = self.purse
         before = purse.rights.idle
+        if self.site.is_alone():
+            return NOTHING
         if ask.site == self.ledger:
             purse.burn(amount)
         elif self.atlas.is_site(ask.site) and (pay := purse.pay(ask.site, ask.incarnation, amount)):

@@ -280,5 +280,9 @@ class Envelope(msgspec.Struct, array_like=True, gc=False):
     """How far behind the sender is. Those that depend on it ask less often, and wait longer."""
 
 
+def gives_rights(note: Note) -> bool:
+    return type(note) is Pay or (type(note) is Statement and bool(note.burnt))
+
+
 def are_totals(*sizes: Size) -> bool:
     return all(_LARGEST.covers(size) and size.covers(NOTHING) for size in sizes)

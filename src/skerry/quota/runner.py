@@ -16,7 +16,7 @@ from typing import Generic, TypeVar
 from skerry.mapper import UNCONFIRMED, Homes, Parked, Postponed, RecordChange, Transaction
 from skerry.models.directory import Project
 from skerry.quota.mail import Mail
-from skerry.quota.notes import Envelope, Report
+from skerry.quota.notes import Envelope, Report, gives_rights
 from skerry.quota.step import Party, Step
 
 P = TypeVar("P", bound=Party)
@@ -102,6 +102,10 @@ class Runner(Generic[P]):
             asyncio.get_running_loop().call_soon(confirm)
 
     def _send(self, step: Step) -> None:
+        if step.mail and self._homes.rpc.is_alone():
+            # It may have been decided just before the parent fell silent. Its total is sent again.
+            for _, envelope, _ in step.mail:
+                envelope.notes = [note for note in envelope.notes if not gives_rights(note)]
         if self._hold and step.mail:
             _, envelope, _ = step.mail[0]
             self._hold(envelope.project_id, partial(self._mail.send, step.mail))

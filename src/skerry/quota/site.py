@@ -72,6 +72,7 @@ class SiteQuota:
             lambda: fleet_uses(homes.local, V0_9),
             self._gossip.map,
             self._gossip.announce,
+            lambda: homes.rpc.is_alone(),
         )
         self._runner: Runner[Holder] = Runner(
             homes,

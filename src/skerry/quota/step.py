@@ -40,6 +40,8 @@ class Site:
     idle_map: IdleMap = field(default_factory=IdleMap)
     announce: Callable[[str, Size], None] = lambda *_: None
     """Is told of a project's spare rights at this site, for the other sites' maps."""
+    is_alone: Callable[[], bool] = lambda: False
+    """True at a hub of one without its parent, whose one disk could forget a payment."""
 
 
 @dataclass(slots=True)

@@ -34,7 +34,8 @@ def supply(hand: Hand, site: str, era: Era, position: Position) -> None:
     unpaid, left = _uncovered(new, spare)
     wanted = position.surplus if has.covers(stock.part(SLACK)) else position.surplus.at_least(stock)
     more = NOTHING if unpaid else wanted.beyond(has).at_most(left.part(SURPLUS_SHARE))
-    pay = hand.purse.pay(site, position.incarnation, spare - left + more)
+    amount = NOTHING if hand.site.is_alone() else spare - left + more
+    pay = hand.purse.pay(site, position.incarnation, amount)
     if pay and (spare != left or more or position.surplus or position.is_stuck):
         hand.send(site, pay, is_urgent=bool(position.wants))
     # What comes to it would fill its own reserve first.

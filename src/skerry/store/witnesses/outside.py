@@ -16,6 +16,7 @@ from skerry.store.replica import Replica
 from skerry.store.witnesses.host import FILE_NAME, ReplicaWitness
 from skerry.store.witnesses.panel import host_of
 from skerry.store.witnesses.polls import outsiders_of
+from skerry.store.witnesses.steward import STORED_BY
 
 INVITE_EVERY_S = 2.0
 # One that has no seat offers itself for this long.
@@ -27,6 +28,9 @@ INVITE = Method[None, None]("store.invite_witness", None, None)
 
 def invite_while_short(rpc: Rpc, replica: Replica) -> None:
     raft, now = replica.raft, rpc.runtime.clock.monotonic
+    # Only a hub's operator has chosen to depend on another site.
+    is_hub = (site := rpc.topology.find(rpc.group)) and site.parent
+    raft.panel.fewest_hosts = 0 if is_hub else STORED_BY
 
     async def invite() -> None:
         # A replica of 0.8.0 would refuse them.

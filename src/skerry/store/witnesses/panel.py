@@ -54,6 +54,8 @@ class Panel:
         self.present_until: dict[str, float] = {}
         # Those of them that are nodes at other sites.
         self.outsiders: set[str] = set()
+        # Beside those. With fewer than store a note, a death in a cut can hold the site up.
+        self.fewest_hosts = 0
 
     def present(self, now: float) -> list[str]:
         return sorted(seat for seat, until in self.present_until.items() if now < until)

@@ -55,9 +55,9 @@ def spread(present: list[str]) -> tuple[str, ...]:
     return tuple(sorted(ordered)) if len(ordered) >= FEWEST_SEATS else ()
 
 
-def with_outsiders(hosts: list[str], outside: list[str]) -> tuple[str, ...]:
+def with_outsiders(hosts: list[str], outside: list[str], fewest_hosts: int) -> tuple[str, ...]:
     """Hosts that are enough to store a note sit too, so that a death in a cut holds nothing up."""
-    if len(outside) < OUTSIDE_SEATS:
+    if len(outside) < OUTSIDE_SEATS or len(hosts) < fewest_hosts:
         return ()
     return tuple(sorted(outside[:OUTSIDE_SEATS] + hosts * (len(hosts) >= STORED_BY)))
 
@@ -96,7 +96,8 @@ class Steward:
         if len(self._present) >= FEWEST_SEATS and not self._panel.outsiders:
             return False
         hosts = sum(host_of(seat) not in self._panel.outsiders for seat in self._present)
-        return hosts < FEWEST_SEATS and self._may_have_seats() and now - self._began_at > SETTLE_S
+        is_short = self._panel.fewest_hosts <= hosts < FEWEST_SEATS
+        return is_short and self._may_have_seats() and now - self._began_at > SETTLE_S
 
     def review(self, now: float) -> None:
         if not self._left_out_though_heard():
@@ -195,7 +196,10 @@ class Steward:
             outside = [seat for seat in present if host_of(seat) in self._panel.outsiders]
             # No host reaches a voter at a hub's parent.
             hosts = [] if self._judged[1] else [seat for seat in present if seat not in outside]
-            self._spread = present, spread(hosts) or with_outsiders(hosts, outside)
+            self._spread = (
+                present,
+                spread(hosts) or with_outsiders(hosts, outside, self._panel.fewest_hosts),
+            )
         return self._spread[1]
 
     def _may_have_seats(self) -> bool:
