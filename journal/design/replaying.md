@@ -17,12 +17,28 @@ Only the operator's `skerry group restore SITE` replayed an archive. Every other
 | How does the state change? | It is stored under a hidden prefix, and swapped by the entry that begins an epoch. | The trial committed the difference in many entries. Readers had to be held, and watchers and the simulator's judge saw half-replayed states. |
 | One epoch or two? | Two. The first belongs to the backup, and a replay begins another. | Keeping the first would need each service to know which of its rows and caches survive. Every service already copes with a new epoch. |
 | What does a restore from an old file mean? | The site replays any newer archive over it, as it took newer servers from hosts before. | Refusing the file would break a runbook of 0.8.0. |
-| Does a fence give an archive up? | For one host, if two others have an archive. More need `--give-up-disks`. | My first rule took every fence for that word. An old test then showed a port lost that 0.8.0 had kept. |
+| Does a fence give an archive up? | Only with `--give-up-disks`. | My first rule took every fence for that word, and an old test showed a port lost that 0.8.0 had kept. My second spared one fenced host if two others had archives. Those can be old, if the site was down to that host, and another model's test lost a server so. |
 | A host shows a loss after the site has taken changes | The later changes stay, and that host's newer guests are held with no record. | The two histories cannot be merged by key, as counts of room, quota and addresses differ in both. |
 | When does a hold end after a power cut? | When every host is heard. After 5 s, also when the region and one host are. A site that is cut off waits until a change or an order needs it to end. | Waiting for every host would stop a cut site with one dead host. |
 | Does going on cost a sweep? | No. A stream goes on across the new epoch, and a piece has that epoch only once it reaches the entry that began it. | Otherwise a holder that was far behind would outrank one that was not. |
 
 The model's two missing rules are the hold, during which no archive is replaced, and the epoch that ends it. `tests/archive/test_replay.py` has a test of each.
+
+## Costs
+
+These are counts in the simulator, for the whole fleet. `python -m experiments.archives.costs` gives the last three rows, on the commits before and after the deletion.
+
+| A life | bytecodes | messages | syncs |
+|---|---|---|---|
+| One agent, archives and keepsakes | 68,267 | 23.6 | 14.2 |
+| Without keepsakes | 64,234 | 22.6 | 13.8 |
+| And with `.seen` saved every 20 s where an archive has it | 64,203 | 22.6 | 13.6 |
+| An agent on each of 40 hosts, keepsakes and no archives | 69,957 | 22.9 | 21.8 |
+| The same with both | 81,298 | 27.3 | 26.2 |
+| The same with archives alone | 74,700 | 25.8 | 18.3 |
+
+Before archives, a life with one agent took 13.1 syncs. Half a sync is not won back: each of its two orders must be synced in the only archive before it is obeyed.
+With an agent on each host, 7% of bytecodes are not won back, and 3% at the nodes. They are two exchanges for each batch of orders.
 
 ## Slow disks
 

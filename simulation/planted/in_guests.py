@@ -7,6 +7,7 @@ from simulation.planted import Bugs
 from skerry.compute import claims
 from skerry.compute.steps import found
 from skerry.mapper import replace
+from skerry.models.servers import Server
 
 BUGS = Bugs("guests")
 plant = BUGS.plant
@@ -24,7 +25,7 @@ def let_a_waiting_step_make_a_blank_disk(*_):
 
 @plant("compute.restores.reconcile.Reconciler.reconcile", "no quota is exceeded")
 def charge_a_guest_only_for_its_flavor(reconcile, *arguments):
-    """Where hosts kept no records, as under 0.6.0. With one, a guest gets its true flavor back."""
+    """Where hosts keep no archive. With one, a guest gets its true flavor back."""
 
     def note_carelessly(tx, books, server, guest):
         flavor = server.flavor
@@ -33,11 +34,22 @@ def charge_a_guest_only_for_its_flavor(reconcile, *arguments):
         claims.cover(tx, claims.claim_on(tx, server.host, server.id), guest.shape)
         return noted
 
-    note, (*before, _kept) = found.note, arguments
+    note = found.note
     with patch.object(found, "note", note_carelessly):
-        return reconcile(*before, {})
+        return reconcile(*arguments)
 
 
 @plant("compute.site.silence.put_host", POWER_UNKNOWN)
 def take_a_host_down_without_its_servers(put_host, tx, host):
     return put_host(tx, host) if host.up else tx.put(host)
+
+
+@plant(
+    "compute.agents.sessions.to_compare",
+    "no host is exceeded",
+    "no address is shared",
+    "no quota is exceeded",
+)
+def overlook_the_guests_that_a_backup_does_not_know(to_compare, reader, host, guests):
+    known = [guest for guest in guests if reader.row(Server, guest.server_id)]
+    return to_compare(reader, host, known)

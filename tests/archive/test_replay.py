@@ -116,22 +116,23 @@ def test_no_change_is_taken_between_a_power_cut_and_the_replay(make_site, monkey
     assert [site.admin.show(each).expect(200).server["name"] for each in (old, new)] == ["vm"] * 2
 
 
-def test_one_fenced_host_is_done_without_and_stays_fenced(make_site):
+def test_a_host_that_is_given_up_is_done_without_and_stays_fenced(make_site):
     site = make_site(4)
     backup, server_id = back_up(site), boot_on(site, lost := site.rack[0])
     site.world.run_for(2.1)
     lost.power_off()
     restore(site, backup)
     assert lost.name.encode() in site.admin.show(server_id).expect(503).body
-    fence(site, lost)
+    fence(site, lost, gives_up_disks=True)
     assert site.host_of(server_id) == lost.name
     site.admin.act(server_id, "evacuate", {}).expect(200)
     site.admin.wait_for(server_id, "ACTIVE")
 
 
+@pytest.mark.parametrize("hosts", [3, 4])
 @pytest.mark.parametrize("fate", ["returns", "given up"])
-def test_a_fence_gives_up_no_archive_that_may_be_the_only_one(make_site, fate):
-    site = make_site(4)
+def test_a_fence_gives_up_no_archive_that_may_be_the_only_one(make_site, fate, hosts):
+    site = make_site(hosts)
     away, knowing, backup = site.rack[:2], site.rack[2:], back_up(site)
     for host in away:
         host.agent.kill()
@@ -147,10 +148,9 @@ def test_a_fence_gives_up_no_archive_that_may_be_the_only_one(make_site, fate):
     site.admin.show(server_id).expect(503)
     site.admin.launch().expect(503)
 
-    if fate == "given up":
-        fence(site, knowing[1], gives_up_disks=True)
-        fence(site, knowing[0], gives_up_disks=True)
-        site.admin.launch().expect(202)
+    for host in knowing if fate == "given up" else knowing[1:]:
+        fence(site, host, gives_up_disks=True)
+    site.admin.launch().expect(202 if fate == "given up" else 503)
     knowing[0].agent.start()
     site.world.run_for(10)
     site.admin.show(server_id).expect(200 if fate == "returns" else 404)

@@ -112,6 +112,7 @@ def test_no_address_is_given_out_while_only_fenced_hosts_may_know_of_a_port(
         neutron.delete("network", network).expect(503)
     site.agent.start()
     keepers[0].start()
+    site.change(keepers[1].name, fenced=True)
     site.world.run_for(30)
     assert neutron.show("port", port)["fixed_ips"] == port["fixed_ips"]
     neutron.port(network)

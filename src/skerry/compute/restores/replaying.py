@@ -12,7 +12,6 @@ from functools import partial
 
 import msgspec
 
-from skerry.archive.gate import ENOUGH
 from skerry.archive.hearing import Hearing
 from skerry.archive.offers import Offer
 from skerry.archive.staging import Return, Staging, Values
@@ -135,7 +134,7 @@ class Replayer:
 
     def _is_given_up(self, offer: Offer) -> bool:
         found = filter(None, (self._homes.local.get(Host, name) for name in offer.hosts))
-        return all(claims.is_declared_off(self._homes.local, host) for host in found)
+        return all(_is_given_up(self._homes.local, host) for host in found)
 
     def _awaited(
         self, reader: Reader, later: dict[str, Host], offers: dict[str, Offer]
@@ -143,27 +142,23 @@ class Replayer:
         """`later` are the hosts of a newer state. One that had left by then may have joined again,
         unless the operator has named the site's hosts without it.
 
-        A fence says that a host is off, and not what it has. But every order is on two archives, so
-        a site that hears enough others can do without one.
+        A plain fence says that a host is off, and not what it has. The site may have been down to
+        that one host, and no other can show that it was not.
         """
         own = named = {host.name: host for host in reader.query(Host)}
         briefed = reader.get(Briefed, reader.restored_at)
         if later and briefed and not briefed.is_from_region:
             rows = (row for row in reader.query(NamedHost) if row.revision > reader.restored_at)
             named = {row.name: own[row.name] for row in rows}
-        silent, fenced = [], []
+        silent = []
         for name, host in sorted((named | later).items()):
             mine = own.get(name)
             directory = "" if mine and mine.accepted_at else host.directory
             is_heard = any(self._is_from(*each, name, directory) for each in offers.items())
-            if is_heard or name in self._sessions.without_archives:
-                continue
-            if mine is None or not claims.is_declared_off(reader, mine):
+            is_heard |= name in self._sessions.without_archives
+            if not (is_heard or (mine and _is_given_up(reader, mine))):
                 silent.append(name)
-            elif not mine.gives_up_disks:
-                fenced.append(name)
-        is_spared = len(fenced) < ENOUGH <= sum(offer.label.is_whole for offer in offers.values())
-        return tuple(silent if is_spared else silent + fenced)
+        return tuple(silent)
 
     def _is_from(self, holder: str, offer: Offer, host: str, directory: str) -> bool:
         """Hosts that share an agent share its data directory, and so one archive."""
@@ -205,6 +200,10 @@ class Replayer:
                 host = replace(host, fenced=True, fenced_restore=tx.restored_at)
                 host = replace(host, gives_up_disks=was.gives_up_disks)
             silence.put_host(tx, replace(host, up=False))
+
+
+def _is_given_up(reader: Reader, host: Host) -> bool:
+    return host.gives_up_disks and claims.is_declared_off(reader, host)
 
 
 def _settle(hold: ArchiveHold, has_archive: bool, tx: Transaction) -> None:

@@ -234,11 +234,12 @@ def _not_heard(site: str, host: str) -> Unavailable:
 
 
 def _advice(site: str, awaited: str) -> str:
+    give_up = "fence the host with --give-up-disks"
     if awaited == _ITS_ARCHIVE:
         return "It is replaying its archive."
     if awaited.startswith(_ITS_ARCHIVE):
-        return f"It cannot use {awaited}. Run `skerry group restore {site}`, or fence that host."
-    return f"Start the agent of {awaited}, or fence it. If it is fenced, add --give-up-disks."
+        return f"It cannot use {awaited}. Run `skerry group restore {site}`, or {give_up}."
+    return f"Start the agent of {awaited}, or {give_up}."
 
 
 def _not_back(site: str, host: str) -> Unavailable:

@@ -35,7 +35,9 @@ async def archive_ahead_of(
 ) -> bytes:
     """For a site that has gone back, and so has given up the hosts that were fenced since."""
     hosts = await HostAdmin(crew.operator.homes).at_site(None, site.name)
-    fenced = {host.name for host in hosts if host.fenced and host.fenced_restore > hold.rank[0]}
+    fenced = {
+        host.name for host in hosts if host.gives_up_disks and host.fenced_restore > hold.rank[0]
+    }
     enrolled = {host.name for machine in crew.machines([site]) for host in machine.hosts}
     return await _newest_archive(crew, site, (*given_up, *sorted(fenced & enrolled)), hold.rank)
 

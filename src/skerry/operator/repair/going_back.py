@@ -141,8 +141,8 @@ async def _await_replay(crew: Crew, site: Group) -> None:
             if hold.awaited and now() >= agents_due_by:
                 return crew.tell(
                     f"{site.name} serves no server until it hears {listed(hold.awaited)}, which "
-                    "may hold its newest archive. Start each agent, or fence the host. If it still "
-                    "waits, `skerry host fence --give-up-disks` gives that archive up"
+                    "may hold its newest archive. Start each agent, or give that archive up with "
+                    "`skerry host fence --give-up-disks`"
                 )
             if hold.trouble and not hold.awaited:
                 return
