@@ -1,5 +1,7 @@
 # A port follows its server
 
+**Partly superseded:** [a launch now pulls its port, and moves have left the plan](moved-ports.md).
+
 **Decision.** A free port moves to the site that needs it. Its site freezes it, and the project's region passes on its address and its allowance in one transaction, and writes the port into the project's plan.
 The plan then says where the port is.
 

@@ -344,7 +344,11 @@ def test_no_port_is_sent_to_a_cut_site(fleet, neutron, network):
     port = neutron.port(network)
     fleet.cut(NEXT)
     fleet.tenant.launch(site=NEXT, **on(port)).expect(503, 504)
-    fleet.tenant.boot(site=THIRD, **on(port))
+    server_id = fleet.tenant.boot(site=THIRD, **on(port))
+    fleet.heal()
+    fleet.world.run_for(20)
+    assert_has_it(fleet, neutron, server_id, port)
+    assert not stores(fleet)[NEXT].query(PortRow).first()
 
 
 @pytest.mark.parametrize(
