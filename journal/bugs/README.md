@@ -320,6 +320,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A site said that a group or a tag did not exist, just after its 201](false-404-for-networks.md)
 - [A site that had missed a change denied it with 404](false-404-from-a-copy.md)
 - [A site that is restored while its region is down drops far members](restore-without-regions-drops-far-members.md)
+- [A site that replayed its archive gave away a moved port's address](answer-from-before-a-replay.md)
 - [A site that was restored while cut took tokens that had been revoked](restored-site-takes-revoked-token.md)
 - [A site that went back by itself removed a host that had rejoined](site-that-went-back-removed-a-rejoined-host.md)
 - [A site was retired though the other copies of its image had rotted](retired-beside-a-rotten-copy.md)

@@ -11,6 +11,7 @@ from skerry.networks.allowances import highest
 from skerry.networks.blocks import spans
 from skerry.networks.peers import tie_wholly_to
 from skerry.networks.protocol import Standing, Statement
+from skerry.runtime.errors import Unavailable
 
 # It stores and drops a project's moved ports. It is told if those moves are all that there are.
 Settle = Callable[[Transaction, str, Moves, bool], None]
@@ -19,6 +20,8 @@ Settle = Callable[[Transaction, str, Moves, bool], None]
 def take(statement: Statement, standing: Standing, settle: Settle, tx: Transaction) -> None:
     said, plan = statement.join, standing.plan
     project_id, turn = said.project_id, said.turn
+    if turn < tx.restored_at:
+        raise Unavailable("The site has gone back since it asked its region. Try again.")
     copy = shares.copy_of(tx, project_id)
     if plan and copy and plan.version < copy.version != statement.version:
         return  # Another leader has stored a later answer meanwhile.
