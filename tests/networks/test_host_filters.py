@@ -65,7 +65,7 @@ def test_a_host_follows_a_groups_rules_and_a_restore_brings_no_old_one_back(site
     for backup in reversed(backups):
         site.fleet.cut(FAR)
         restore(site, backup)
-        assert rules_on(site, server_id) is None
+        assert not rules_on(site, server_id)
         site.fleet.heal()
         site.world.run_for(20)
         assert rules_on(site, server_id) == ()

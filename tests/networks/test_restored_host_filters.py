@@ -8,8 +8,9 @@ from skerry.compute.filters import FILTERS, FilterPoll
 from skerry.models.hosts import Address
 from skerry.models.ports import SHARED_OUTLET, Outlet
 from tests.compute.test_adoption import go_back
+from tests.compute.test_filters import asking, told
 from tests.compute.test_restore import back_up
-from tests.networks.neutron import in_groups
+from tests.networks.neutron import SSH, in_groups, path_of
 from tests.networks.test_far_ports import EAST, NORTH, WEST
 from tests.networks.test_far_ports import boot as boot
 
@@ -63,14 +64,7 @@ def test_a_restore_takes_no_way_to_a_silent_site_from_a_host(fleet, boot, neutro
     assert ways_of_the_host() == set()
 
 
-DROPPED = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/restore-without-regions-drops-far-members.md",
-)
-
-
-@pytest.mark.parametrize("is_restored", [False, pytest.param(True, marks=DROPPED)])
+@pytest.mark.parametrize("is_restored", [False, True])
 def test_far_members_outlast_a_restore_while_the_region_is_down(
     fleet, boot, neutron, monkeypatch, is_restored
 ):
@@ -85,8 +79,29 @@ def test_far_members_outlast_a_restore_while_the_region_is_down(
         if is_restored:
             go_back(west.site, backup)
     fleet.world.run_for(40)
-    senders = east.filters.groups[east.port.groups[0]].far_senders
+    admitted = east.admits(west), west.admits(east)
     for node in fleet.nodes(region):
         node.start()
     fleet.world.run_for(60)
-    assert senders and east.admits(west)
+    assert admitted == (True, True) and east.admits(west)
+
+
+def test_no_restore_gives_a_host_back_a_rule_that_it_has_dropped(fleet, boot, neutron):
+    """Its site is cut, and loses its nodes' disks, as soon as that host has heard."""
+    web = neutron.make("security_group", name="web")
+    rule = neutron.allow(web, **SSH).expect(201).json["security_group_rule"]
+    west = boot(WEST, neutron.network(), **in_groups("web"))
+
+    def ports_in(filters):
+        return [each.ports for group in filters.groups.values() for each in group.rules]
+
+    backup = back_up(west.site)
+    west.site.agent.drive.sync_s = (0.3, 0.3)
+    poll = west.site.agent.begin(asking(west.site, west.host, told(west.site, west.host).digest))
+    fleet.tenant.begin("DELETE", path_of("security_group_rule", rule))
+    assert (22, 22) not in ports_in(poll.result().filters)
+    west.site.agent.power_off()
+    fleet.cut(WEST)
+    go_back(west.site, backup)
+    after = west.filters
+    assert after.groups and (22, 22) not in ports_in(after)

@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from skerry.mapper import Record, model
+from skerry.mapper import Reader, Record, model
 from skerry.models.servers import Shape
 
 
@@ -100,3 +100,8 @@ class ToldUsage(Record, kw_only=True, frozen=True):
     through_ms: int = 0
     gaps: tuple[tuple[int, int], ...] = ()
     has_hosts: bool = True
+
+
+def has_lost_nothing_since(reader: Reader, epoch: int) -> bool:
+    later = reader.query(Lapse).where(restored_at__gt=epoch)
+    return all(lapse.is_archived and not lapse.is_short for lapse in later)

@@ -119,6 +119,7 @@ class Copier:
         serve_at_leader(homes, protocol.RECALL_BLOCKS, self._recall_blocks)
         homes.rpc.serve(protocol.JOIN, self._join, homes.rpc.own_group)
         serve_at_leader(homes, protocol.HEAR_MOVES, self._hear_moves, lambda p: p.role == "site")
+        homes.rpc.serve(protocol.ARCHIVED, self._await_archives, homes.rpc.own_group)
         homes.while_leading(self._run)
         self._departures = Departures(homes, holders.require_all_known)
 
@@ -255,7 +256,7 @@ class Copier:
         await self._admit(inquiry.token, project_id)
 
         def is_behind() -> bool:
-            return (shares.stated_at(homes.local, project_id) or 0) < inquiry.version
+            return (shares.copy_of(homes.local, project_id) or Plan()).version < inquiry.version
 
         if is_behind():
             async with self._turn(project_id):
@@ -267,6 +268,10 @@ class Copier:
     async def _join(self, _: Identity, project_id: str) -> None:
         self._require_leader()
         await self._homes.write_now(lambda tx: shares.join(tx, project_id))
+
+    async def _await_archives(self, _: Identity, revision: int) -> None:
+        self._require_leader()
+        await self._gate.wait(min(revision, self._homes.local.revision), STEP_S)
 
     async def _hear_moves(self, peer: Identity, asked: tuple[str, int]) -> None:
         self._require_leader()
@@ -488,12 +493,21 @@ class Copier:
         async with self._turn(project_id):
             pass  # A request's exchange may be under way, and leave nothing to do.
         async with self._first_tries:
+            turn = shares.share_of(self._homes.local, project_id).turn
             is_done = not self._is_due(project_id) or await self._try(project_id)
         while self._homes.is_leader and self._is_due(project_id):
             if not is_done:
-                await backoff.pause()
+                await self._pause(project_id, turn, backoff)
+            turn = shares.share_of(self._homes.local, project_id).turn
             is_done = await self._try(project_id) and not is_done
         self._busy.remove(project_id)
+
+    async def _pause(self, project_id: str, turn: int, backoff: Backoff) -> None:
+        """It ends early if the site has something new to say, as a frozen port's readers wait."""
+        pause = self._homes.runtime.spawn(backoff.pause(), "pause between exchanges")
+        while not pause.done() and shares.share_of(self._homes.local, project_id).turn <= turn:
+            await asyncio.wait([pause], timeout=PAUSE_S / 2)
+        pause.cancel()
 
     async def _try(self, project_id: str) -> bool:
         homes = self._homes

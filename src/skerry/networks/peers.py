@@ -19,6 +19,7 @@ from skerry.mapper import Homes, Reader, RecordChange, Transaction
 from skerry.mapper.large_tables import resumable
 from skerry.models.far_ports import EVERY_HOST, BlockMap, FarPage, FarSite, Tie
 from skerry.models.plans import Blocks, Join, Plan, Share
+from skerry.models.usage import has_lost_nothing_since
 from skerry.networks import protocol, shares
 from skerry.networks.asking import STEP_S
 from skerry.networks.blocks import spans
@@ -50,7 +51,11 @@ def map_of(reader: Reader, project_id: str) -> BlockMap | None:
 
 
 def holders_in(reader: Reader, project_id: str) -> Holders:
-    return found.holders if (found := map_of(reader, project_id)) else {}
+    found = reader.get(BlockMap, project_id)
+    is_valid = found and (
+        found.revision > reader.restored_at or has_lost_nothing_since(reader, found.revision)
+    )
+    return found.holders if found and is_valid else {}
 
 
 def holder_of(reader: Reader, project_id: str, network_id: str, number: int) -> str | None:

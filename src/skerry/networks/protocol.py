@@ -221,6 +221,8 @@ RECALL = Method[Recall, Holding]("networks.recall", Recall, Holding)
 RECALL_BLOCKS = Method[BlockRecall, Full | None]("networks.recall_blocks", BlockRecall, Full | None)
 # At a site's leader, from its own nodes: join this project.
 JOIN = Method[str, None]("networks.join", str, None)
+# The same: it returns once the hosts' archives have this revision.
+ARCHIVED = Method[int, None]("networks.archived", int, None)
 # At a site's leader, from any site: hear of the project's moves up to this version.
 HEAR_MOVES = Method[tuple[str, int], None]("networks.hear_moves", tuple[str, int], None)
 # At a site's node, from its API workers: whether it may be able to reach this group.

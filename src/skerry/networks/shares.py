@@ -18,6 +18,7 @@ from skerry.models.plans import (
     Use,
 )
 from skerry.models.ports import PortRow, Trail
+from skerry.models.usage import has_lost_nothing_since
 from skerry.networks.allowances import has_room, with_more
 from skerry.networks.names import find_names
 from skerry.networks.protocol import Readiness
@@ -40,6 +41,18 @@ def copy_of(reader: Reader, project_id: str) -> Plan | None:
     """As the region last sent it, which may be a while ago."""
     copy = reader.get(PlanCopy, project_id)
     return copy.plan if copy and copy.revision > reader.restored_at else None
+
+
+def enforced_copy(reader: Reader, project_id: str) -> Plan | None:
+    """For hosts' filters and other sites' ways, which must not wait for a silent region.
+
+    A site that has replayed its archive has every port that runs, and the latest plan that a host
+    was told of (`ARCHIVED`). So that plan counts too, as it would in a cut.
+    """
+    if (copy := copy_of(reader, project_id)) or not reader.restored_at:
+        return copy
+    old = reader.get(PlanCopy, project_id)
+    return old.plan if old and has_lost_nothing_since(reader, old.revision) else None
 
 
 def stored_plan(reader: Reader, project_id: str) -> Plan | None:

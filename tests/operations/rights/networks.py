@@ -33,6 +33,7 @@ RIGHTS = {
     # Inside one site.
     "compute.want_all_far_ports": PEER,
     "networks.join": PEER,
+    "networks.archived": PEER,
     "networks.reaches": PEER,
     "compute.set_outlets": PEER,
     "compute.keep_outlets": PEER,

@@ -209,7 +209,9 @@ class Follower:
     def _interests(self, site: str, due: Iterable[str], woken: set[str]) -> dict[str, Interest]:
         local, found = self._homes.local, {}
         for key in due:
-            if (far := local.get(FarSite, key, site)) and (plan := shares.copy_of(local, key)):
+            if (far := local.get(FarSite, key, site)) and (
+                plan := shares.enforced_copy(local, key)
+            ):
                 reached = tuple(sorted(plan.reached_from(shares.share_of(local, key).blocks)))
                 known = _known(local, key, site) if key in woken else self._summary(key, site)
                 found[key] = Interest(reached, known, ties.far_hosts(far))

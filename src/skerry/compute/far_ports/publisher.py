@@ -71,7 +71,7 @@ class Publisher:
 
     def pages_of(self, project_id: str, host: str, network_id: str) -> list[FarPage]:
         """Of the networks that that one reaches."""
-        plan = shares.copy_of(self._homes.local, project_id) or Plan()
+        plan = shares.enforced_copy(self._homes.local, project_id) or Plan()
         reached = tuple(sorted(plan.reached_from([network_id])))
         return self._edition(project_id).view(reached, (host,)).pages
 
@@ -92,7 +92,7 @@ class Publisher:
             is_peer = far or peer.site in holders_in(reader, project_id)
             if not (far or (is_peer and interest.hosts == ())):
                 untied.append(project_id)
-            if is_peer and shares.copy_of(reader, project_id):
+            if is_peer and shares.enforced_copy(reader, project_id):
                 edition, known = self._edition(project_id), interest.known
                 view = edition.view(interest.network_ids, interest.hosts)
                 is_known = known in (view.summary, view.digests)
@@ -140,7 +140,7 @@ class Publisher:
             homes.topology.watch(self._note_groups)
             for kind in (PortRow, Share, PlanCopy):
                 homes.watch(kind, self._note_rows)
-        if (plan := shares.copy_of(homes.local, project_id)) is None:
+        if (plan := shares.enforced_copy(homes.local, project_id)) is None:
             return _Edition(now, [])
         if (kept := self._editions.get(project_id)) is None or now - kept.made_at > KEPT_S:
             rows = [

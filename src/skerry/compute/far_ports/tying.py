@@ -47,7 +47,7 @@ class Tying:
         local = self._homes.local
         for vni, address in wants.addresses if fleet_uses(local, V0_9) else ():
             block = local.get(MacBlock, vni >> 8)
-            plan = block and shares.copy_of(local, block.project_id)
+            plan = block and shares.enforced_copy(local, block.project_id)
             if not (block and plan):
                 continue
             keys = _networks_with(plan, vni & 0xFF, address)
@@ -165,7 +165,7 @@ def _is_admitted(homes: Homes, site: str) -> bool:
 
 
 def _may_reach(reader: Reader, project_id: str, site: str, network_id: str) -> bool:
-    plan, held = shares.copy_of(reader, project_id), peers.holders_in(reader, project_id)
+    plan, held = shares.enforced_copy(reader, project_id), peers.holders_in(reader, project_id)
     return plan is not None and network_id in plan.reached_from(held.get(site, ()))
 
 

@@ -34,10 +34,10 @@ from skerry.models.servers import Server
 from skerry.net.topology import Group, Identity
 from skerry.networks import remains, shares
 from skerry.networks.peers import holders_in
-from skerry.networks.protocol import JOIN
+from skerry.networks.protocol import ARCHIVED, JOIN
 from skerry.runtime.errors import SkerryError
 
-CHORE_WITHIN_S = 0.5
+CHORE_WITHIN_S, ARCHIVED_WITHIN_S = 0.5, 1.5
 ENDS_LAST_S = 2.0
 WANT_ALL_EVERY_S = 10.0
 # The replica that a host heard last cannot take it back in time, so need only be this current.
@@ -59,6 +59,8 @@ class FilterFeed:
         self._basis: object = None
         self._drafts: dict[frozenset[str], Draft] = {}
         self._ends, self._ends_at, self._current_at = dict[str, str](), -math.inf, -math.inf
+        # The revision of the latest change to a plan, and the latest that the archives have.
+        self._plans_at = self._archived_at = 0
         # By project.
         self._wanted_all_at: dict[str, float] = {}
         homes.rpc.serve(FILTERS, self._poll, is_agent_of(homes.site))
@@ -78,20 +80,32 @@ class FilterFeed:
         while True:
             await self._do_chores(poll, draft, self._update(draft))
             if draft.digest != poll.digest:
-                return draft.answer(poll, 1 + homes.runtime.random.getrandbits(62))
+                news = draft.answer(poll, 1 + homes.runtime.random.getrandbits(62))
+                await self._await_archives()
+                return news
             try:
                 async with asyncio.timeout(max(0, deadline - self._now())):
                     await draft.has_news.wait()
             except TimeoutError:
                 return None
 
+    async def _await_archives(self) -> None:
+        """So that no restore gives a host an older plan. But a deleted rule must not last long."""
+        homes, revision = self._homes, self._plans_at
+        if revision > self._archived_at:
+            with suppress(SkerryError):
+                await homes.rpc.call_group(homes.site, ARCHIVED, revision, ARCHIVED_WITHIN_S)
+            self._archived_at = max(self._archived_at, revision)
+
     def _watch(self) -> None:
-        homes = self._homes
+        homes, self._plans_at = self._homes, self._homes.local.revision
         homes.watch(Server, lambda _: self._catch_up())
         homes.watch(Claim, self._note_claims)
         homes.watch(Outlet, self._note_outlets)
-        for kind in (PlanCopy, SeenPlan, FarSite, FarPage):
-            homes.watch(kind, self._note_rows)
+        for kind in (PlanCopy, SeenPlan):
+            homes.watch(kind, self._note_plans)
+        for far_kind in (FarSite, FarPage):
+            homes.watch(far_kind, self._note_rows)
         homes.watch(NetworkNames, self._note_names)
         homes.watch(Share, self._note_blocks)
         homes.topology.watch(self._note_groups)
@@ -173,9 +187,9 @@ class FilterFeed:
         kept, reader = self._projects.get(project_id), self._homes.local
         if kept and not (kept.is_unsure or project_id in self._outdated):
             return kept
-        plan, names = shares.copy_of(reader, project_id), shares.names_in(reader, project_id)
-        if plan and plan.version < names.edited_at:
-            plan = shares.stored_plan(reader, project_id)
+        plan, names = shares.enforced_copy(reader, project_id), shares.names_in(reader, project_id)
+        if plan and (seen := reader.get(SeenPlan, project_id)) and seen.plan.version > plan.version:
+            plan = seen.plan
         unknown = set[str]()
         if (plan or Plan()).version < names.edited_at:
             unknown = names.groups.keys() - (plan or Plan()).items.keys()
@@ -187,7 +201,8 @@ class FilterFeed:
             self._servers[project_id],
         )
         found = ProjectFilters(reader, project_id, servers, plan, unknown, self._beats.are_recent())
-        found.is_unsure |= self._lacks_join(project_id)
+        is_restored = reader.restored_at > 0 and shares.copy_of(reader, project_id) is None
+        found.is_unsure |= is_restored or self._lacks_join(project_id)
         if kept:
             found.follow(kept)
         self._projects[project_id] = found
@@ -240,6 +255,11 @@ class FilterFeed:
         for row in filter(None, (change.after or change.before for change in changes or ())):
             self._note_project(row.project_id)
 
+    def _note_plans(self, changes: list[RecordChange[Any]] | None) -> None:
+        revision = changes[-1].revision if changes else self._homes.local.revision
+        self._plans_at = max(self._plans_at, revision)
+        self._note_rows(changes)
+
     def _note_blocks(self, changes: list[RecordChange[Share]] | None) -> None:
         for change in changes or ():
             before, after = change.before, change.after
@@ -257,6 +277,8 @@ class FilterFeed:
         for change in changes or ():
             before, after = change.before, change.after
             if not (before and after and before.edited_at == after.edited_at):
+                if after and self._homes.local.row(PlanCopy, after.project_id):
+                    self._plans_at = max(self._plans_at, change.revision)
                 self._note_rows([change])
 
     def _note_project(self, project_id: str) -> None:

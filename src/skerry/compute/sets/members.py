@@ -3,11 +3,11 @@
 from collections.abc import Callable
 from operator import attrgetter
 
-from skerry.compute.usage import lapses
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.directory import Flavor
 from skerry.models.server_sets import SetMember, Template, essence_of
 from skerry.models.servers import Server
+from skerry.models.usage import has_lost_nothing_since
 
 _sizes = attrgetter("vcpus", "ram_mb", "disk_gb", "ephemeral_gb", "swap_mb")
 
@@ -20,7 +20,7 @@ def note(tx: Transaction, server: Server) -> None:
 def has_whole_history(reader: Reader, server: Server) -> bool:
     """Whether no restore can have taken an action out of a member's history."""
     row = reader.get(SetMember, server.in_set.id, server.id) if server.in_set else None
-    return row is not None and lapses.has_lost_nothing_since(reader, row.history_at)
+    return row is not None and has_lost_nothing_since(reader, row.history_at)
 
 
 def with_user_data(server: Server, user_data: str | None) -> Server:

@@ -65,11 +65,6 @@ def note_short(tx: Transaction, host: Host) -> None:
             tx.put(lapse, is_short=True)
 
 
-def has_lost_nothing_since(reader: Reader, epoch: int) -> bool:
-    later = reader.query(Lapse).where(restored_at__gt=epoch)
-    return all(lapse.is_archived and not lapse.is_short for lapse in later)
-
-
 def gaps(reader: Reader, start_ms: int, end_ms: int) -> list[tuple[int, int]]:
     return [
         (lapse.since_ms, lapse.until_ms)

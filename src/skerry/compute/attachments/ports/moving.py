@@ -4,9 +4,9 @@ from skerry.compute.attachments.ports import promises, rows
 from skerry.compute.attachments.ports.making import port_at
 from skerry.compute.attachments.ports.recovery import drop
 from skerry.mapper import Transaction, replace
-from skerry.models.plans import Moves
+from skerry.models.plans import Moves, Plan
 from skerry.models.ports import Port, PortRow, Trail
-from skerry.networks import shares
+from skerry.networks import edits, shares
 from skerry.networks.blocks.holding import covers
 from skerry.runtime.errors import Conflict, Invalid
 
@@ -80,7 +80,13 @@ def _receive(tx: Transaction, project_id: str, port: Port, was_frozen: bool) -> 
         drop(tx, rival)
     # Another site's revisions mean nothing here.
     rows.put_port(tx, project_id, replace(port, changed_at=0))
-    for item_id in sorted(rows.uses_of(port)):
+    plan = shares.copy_of(tx, project_id) or Plan()
+    renamed = (
+        key
+        for key, name in port.names.items()
+        if key in plan.items and plan.items[key].name != name
+    )
+    for item_id in sorted({*renamed, *rows.uses_of(port) - edits.usable(plan).keys()}):
         shares.look_again(tx, project_id, item_id)
 
 
