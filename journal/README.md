@@ -99,7 +99,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [One interface for what a server holds](design/attachments.md)
 - [Real guests](design/real-guests.md)
 - [The serial console](design/serial-console.md)
-- [Live migration: built, and left out](design/live-migration.md)
+- [A live guest arrives paused, and its site chooses the copy](design/live-migration.md)
 - [Keeping guests apart](design/isolation.md)
 - [Tenants' networks](design/tenant-networks.md)
 - [A tenant's network at many sites](design/networks-at-many-sites.md)

@@ -1,57 +1,53 @@
 # A live guest arrives paused, and its site chooses the copy
 
-**Decision.** Live migration was built, and left out of 0.7.0. No test ran a guest twice or lost a write, in 18 kills of real processes among others.
-But it weakened the isolation between hosts: it loosened every host's tracking of TCP connections, and its filter of libvirt's calls was new and unreviewed.
-The rest of this entry describes that draft.
+**Decision.** Each agent drives its own QEMU, and only the guest's memory and disks cross, over the agents' TLS. The guest arrives paused. Its source then records that it has not run since,
+and only after that does the site tell the target to run it.
+
+**Result.** A real guest kept its TCP connection through three moves. It lost no synced write, and only a host's power cut rebooted it, with either agent, daemon or host, or all the site's nodes, killed at each of four stages (`tests/lab/test_live_migration.py`).
+
+| `benchmarks/live_migration.py`, four moves each | Whole move, s | Longest time with no answer to a ping, ms |
+|---|---|---|
+| 128 MB, with 1 MB written to memory and to disk | 2.0; 1.8; 1.7; 1.8 | 154; 149; 152; 148 |
+| 4 GB, with 1,000 MB written to each | 16.5; 16.7; 17.0; 13.2 | 168; 132; 174; 186 |
+
+The guests were emulated and idle, and both hosts were on one machine with about 50 busy processes on 32 cores. The pause needs at least the last pass of memory, two commits and three synced records, which would be about 20 ms for an idle guest.
+That limit is counted, and the rest of the pause was not traced.
 
 ## The problem
 
 A drain rebooted every guest. libvirt can move a running one, but by default the target resumes it as soon as it has
-arrived. In a prototype, killing the target's daemon at the switch left the guest running on both hosts, 3 times in 3. With
-`VIR_MIGRATE_PAUSED`, none of 12 kills did. Pings then stopped for 320 to 355 ms, against 85 to 203 ms.
+arrived. In a prototype, killing the target's daemon at the switch left the guest running on both hosts, 3 times in 3.
 
-## The design
+## The first draft, which was left out of 0.7.0
 
-A restored site takes the copy with the highest generation for the server. So a half-copied disk must never be listed, and a
-listed copy must never be older than one with a lower number. The target writes its record only after the source has
-recorded its own copy as stopped. That is the state in which a cold move arrives, so the code for restores and fences needed
-no new case. Every way back to the source is an instruction, which puts the source's generation above the target's.
+It used libvirt's migration with `VIR_MIGRATE_PAUSED`, and ran no guest twice in 18 kills. A connection's longest wait was 0.54 to 0.57 s. But it weakened the isolation between hosts in two ways.
+
+| The draft | Now |
+|---|---|
+| The source called the target's libvirt, which unfiltered is root there. A filter admitted only the migration's calls and checked the domain's XML, and nobody had reviewed it. | No call crosses, so there is no filter. The target writes the domain from its own instruction, and takes only a machine type and PCI slots from the source. What does cross is read by a QEMU that runs as that guest's own user. |
+| A guest that came back hung, as its first host still tracked its connections with their old windows. Every host loosened its tracking. | A host deletes an arriving guest's entries. That also covers a host that crashed before it could delete them at the departure. With it left out, the test's connection broke. |
+
+The price is that the agent sends QEMU's own commands through libvirt, which libvirt marks as unsupported, and which needs its version 8.2. libvirt follows the guest's pause and resumption from QEMU's events, and ignores jobs that it did not start.
+That has run only with libvirt 9.0 and QEMU 7.2, and not under KVM.
+
+## Choices
 
 | Choice | Taken | Not taken, and why |
 |---|---|---|
 | Who is instructed first | The target, which asks the source | Both at once: a server awaits one report at a time. |
-| The source's word | A stage of its own, before the target runs | Trusting the target's word saves a commit, but fake hosts exchange nothing, and an agent should report only on its own host. |
-| The disk's check | After the guest resumes | Before: it runs `qemu-img` four times in the pause. |
-| The way across | Three Unix sockets, relayed over the agents' TLS | libvirt's own TLS needs a second authority and open ports. Any local user could reach loopback ports. |
-| The target's port | A closed tap until the guest has arrived | An open port: the guard announces a guest when QEMU opens its tap, which is when the copy begins. |
-| `MIGRATING` | Derived from the task | Stored: an older index node could not decode the row. |
-| The CPU | The host's own, with a digest of its features; `cpu_model` is optional | A named model by default would take instructions from every existing guest. |
-| A failed live migration in a drain | The server stays; a cold drain moves it | Falling back by itself would reboot a guest after a passing fault. |
+| The source's word | A stage of its own, which leaves it paused | Trusting the target's word saves a commit, but the source could then never resume by itself. Cutting its power there would lengthen the pause, and lose the way back. |
+| A source that hears nothing | It resumes after 10 s, and its word then fails | Waiting would pause a guest for as long as its site or the target is down. |
+| Whether the target has run it | It records the instruction first, so a failure with no record can go back | Asking QEMU: a power cut erases that. |
+| A fence near the switch | Both copies stay, and the server awaits a confirmation | Going on or back by itself could erase the newer disk. |
+| The target's port | Open, and not announced until the guest runs | A closed one needs the firewall loaded inside the pause. |
+| `MIGRATING` | Stored, once the whole fleet knows it | Derived from the task: every filter would need to know that. |
+| The CPU | The target must offer every feature of the source | A named model would take instructions from every existing guest. Equal hosts only would stop a move to a host that was just patched. |
+| A failed live migration in a drain | The server stays | Falling back by itself would reboot a guest after a passing fault. |
 
-The alternatives were reasoned about, and not built. The price of the relay is that the source reaches the target's libvirt
-daemon, which unfiltered amounts to root there. It gets one connection, and only while the site has ordered that target to receive from it.
-A drain was at first live by default. But an operator drains a host that they distrust, and that would have given it root on every target, so
-a drain now needs `--live`. The target also admits only libvirt's migration calls, writes their arguments itself, and checks the domain's XML against a list.
-The target's answers to the source are not filtered, and the agent trusts sockets in a directory that the guest's QEMU can write.
+The alternatives were reasoned about, and not built.
 
-## What went wrong
+## What is left
 
-The first migration of a real guest kept its connection, and the way back hung it. The first host still tracked that connection
-with the window that it had when the guest left, so it dropped every later packet as invalid. The guard now sets
-`nf_conntrack_tcp_be_liberal`. Deleting a guest's entries when it leaves would be narrower, and was not tried.
-
-Seed 43 of the `guests` scenario failed with the new workload, and live migration was not the cause. A restore forgot that the operator had accepted a
-wiped host's disk, so the site rightly refused that host. The scenario's operator never accepted it again, and now does.
-
-## Figures
-
-The draft's test prints these as it runs, so they are observations and no benchmark. An emulated guest of 128 MB
-answers each write over one TCP connection once it has synced it. Both hosts were on one busy machine.
-
-| Address | Whole migration | Longest wait for an answer |
-|---|---|---|
-| Fixed | 2.5, 2.1 and 2.1 s | 0.57, 0.54 and 0.57 s |
-| Floating | 3.4, 2.7 and 2.7 s | 1.91, 1.10 and 0.83 s |
-
-The waits include TCP's own backoff. The relay has one piece in flight for each connection, and its speed has not been measured
-with a large guest.
+- One piece of 1 MB is in flight in each direction. The large guest's 2,000 MB crossed at about 125 MB a second, so a guest that dirties memory faster is slowed down.
+- A paused guest, one with pins, and an affinity group cannot move live. A move cannot be aborted.
+- A drain starts all of a host's moves at once.

@@ -13,7 +13,7 @@ from skerry.agent.fake import FakeHypervisor
 from skerry.compute.servers.lifecycle import STEPS
 from skerry.mapper import replace
 from skerry.models.hosts import Guest
-from skerry.models.operations import SET_ASIDE
+from skerry.models.operations import DEPART, RECEIVE, SET_ASIDE, TAKE_OVER
 from skerry.models.size import Size
 
 ARRIVING = "resize_finish"
@@ -127,7 +127,7 @@ class Disks:
         try:
             if wanted.power == "absent":
                 self._judge_erasure(host, wanted)
-            elif not (
+            elif wanted.operation is not RECEIVE and not (
                 wanted.task in (SET_ASIDE.code, STEPS["resize"].task)
                 and self._is_spare(host, wanted)
             ):
@@ -156,9 +156,11 @@ class Disks:
         if host not in copies and not (wanted.task in BUILDING or is_asked_for):
             raise Violation("no blank disk replaces a lost one", evidence)
         if live and live != host and server_id not in self._given_up | self._deleted:
-            if wanted.task != ARRIVING:
+            if wanted.operation is TAKE_OVER and copies[live].operation is DEPART:
+                pass  # That one stays paused, as nothing else has been applied to it since.
+            elif wanted.task != ARRIVING:
                 raise Violation("no other disk replaces the live one", f"{evidence}, not {live}")
-            if wanted.is_on and copies[live].is_on and live not in self.off:
+            elif wanted.is_on and copies[live].is_on and live not in self.off:
                 raise Violation("no guest runs twice", f"{evidence} and {live}")
         if live != host:
             self._given_up.discard(server_id)

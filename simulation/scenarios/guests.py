@@ -48,7 +48,18 @@ SETTLING_S = 30.0
 PACE = Faults(boot_ms=1000, change_ms=1000, remove_ms=500)
 BOOKS = ("host_books", "quota_books", "leaked_claim", "leaked_address", "missing_claim")
 VERBS = {
-    "ACTIVE": ("migrate", "migrate", "resize", "resize", "os-stop", "soft", "hard", "rebuild"),
+    "ACTIVE": (
+        "migrate",
+        "migrate",
+        "os-migrateLive",
+        "os-migrateLive",
+        "resize",
+        "resize",
+        "os-stop",
+        "soft",
+        "hard",
+        "rebuild",
+    ),
     "SHUTOFF": ("os-start", "os-start", "migrate", "resize", "hard"),
     "VERIFY_RESIZE": ("confirmResize", "revertResize"),
     "ERROR": ("hard", "hard", "rebuild", "os-resetState", "os-stop"),

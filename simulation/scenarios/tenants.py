@@ -22,7 +22,15 @@ LARGE_SHARE = 0.2
 FLOOD_COUNT = 5
 
 ACTIONS_BY_STATUS = {
-    "ACTIVE": ("resize", "resize", "resize", "migrate", "os-stop", "reboot", "pause", "suspend"),
+    "ACTIVE": (
+        *["resize"] * 3,
+        "migrate",
+        "os-migrateLive",
+        "os-stop",
+        "reboot",
+        "pause",
+        "suspend",
+    ),
     "SHUTOFF": ("os-start", "resize", "rebuild", "migrate"),
     "PAUSED": ("unpause",),
     "SUSPENDED": ("resume",),
@@ -30,7 +38,7 @@ ACTIONS_BY_STATUS = {
     "ERROR": ("rebuild", "reboot"),
 }
 ANY_ACTION = sorted({*sum(ACTIONS_BY_STATUS.values(), ()), "lock", "unlock", "evacuate"})
-ADMINS_ACTIONS = ("migrate", "evacuate")
+ADMINS_ACTIONS = ("migrate", "os-migrateLive", "evacuate")
 POLICIES, SPARE_POLICIES = ("affinity", "anti-affinity"), ("affinity",) * 3
 # The share of seeds in which launches of these many cores have these specs.
 PINNED_SHARE = 0.3

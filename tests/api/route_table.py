@@ -273,6 +273,7 @@ CASES = [
     _compute("reader", 200, "GET", "/limits?tenant_id={project}", stranger=403),
     _compute("reader", 200, "GET", "/os-availability-zone"),
     _compute("admin", 200, "GET", "/os-availability-zone/detail"),
+    _compute("admin", 200, "GET", "/os-migrations"),
     _compute("admin", 200, "GET", "/os-hypervisors"),
     _compute("admin", 200, "GET", "/os-hypervisors/detail?with_servers=1"),
     _compute("admin", 200, "GET", "/os-hypervisors/statistics"),

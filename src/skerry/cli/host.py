@@ -114,14 +114,19 @@ def unfence(fleet_dir: Path, as_json: bool, names: tuple[str, ...]) -> None:
 @fleet_option
 @json_option
 @wait_option
+# It is off because a guest would bring along whatever ails it, and because some cannot move so.
+# Give it to patch a sound host (journal/design/live-migration.md).
+@click.option("--live", is_flag=True, help="Move running guests with no reboot, or leave them.")
 @hosts_argument
-def drain(fleet_dir: Path, as_json: bool, patience_s: int, names: tuple[str, ...]) -> None:
-    """Disable each HOST, and move its guests to other hosts at its site. Each one reboots.
+def drain(
+    fleet_dir: Path, as_json: bool, patience_s: int, live: bool, names: tuple[str, ...]
+) -> None:
+    """Disable each HOST, and move its guests to other hosts at its site.
 
-    A real guest is stopped while its disk is copied. An affinity group moves as one. Name all the
-    hosts of a rack at once, so that no guest moves twice.
+    Without --live each one reboots, and is stopped while its disk is copied, and an affinity group
+    moves as one. Name all the hosts of a rack at once, so that no guest moves twice.
     """
-    emptied = with_crew(fleet_dir, lambda crew: emptying.drain(crew, names), patience_s)
+    emptied = with_crew(fleet_dir, lambda crew: emptying.drain(crew, names, live), patience_s)
     _echo_emptied(as_json, names, emptied)
 
 

@@ -117,6 +117,10 @@ class Migrate(msgspec.Struct, frozen=True, tag=True):
     host: str | None = None
 
 
+class MigrateLive(msgspec.Struct, frozen=True, tag=True):
+    host: str | None = None
+
+
 class Evacuate(msgspec.Struct, frozen=True, tag=True):
     host: str | None = None
 
@@ -149,6 +153,7 @@ Action = (
     | ConfirmResize
     | RevertResize
     | Migrate
+    | MigrateLive
     | Evacuate
     | Snapshot
     | Lock

@@ -144,6 +144,8 @@ class Port(Struct, frozen=True, omit_defaults=True):
     # Nothing is checked of what it sends or gets.
     is_open: bool = False
     lease: Lease | None = None
+    # Its guest still runs on another host, so this one does not announce it.
+    is_arriving: bool = False
 
     def __post_init__(self) -> None:
         _check(IPv4Network, *self.pairs)

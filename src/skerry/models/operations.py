@@ -9,7 +9,7 @@ from typing import Literal
 
 import msgspec
 
-from skerry.runtime.release import V0_7
+from skerry.runtime.release import V0_7, V0_9
 
 Disk = Literal[
     # These three fail if the host has no such guest.
@@ -73,6 +73,11 @@ RETURN = Operation("resize_returning", proves_disk=True)
 CONFIRM = Operation("resize_confirming", proves_disk=True)
 # Copies its disk into an image, and changes nothing of the guest.
 SNAPSHOT = Operation("image_snapshot", since=V0_7, keeps_power=True)
+# A live migration's, in their order. The last is for its source, in place of any that fails.
+RECEIVE = Operation("live_receiving", disk="fetch", since=V0_9)
+DEPART = Operation("live_departing", since=V0_9)
+TAKE_OVER = Operation("live_taking_over", since=V0_9)
+STAY = Operation("live_staying", since=V0_9)
 REMOVE = Operation("deleting")
 # Cuts the power of a copy that is not, or no longer, its server's own, and changes nothing else.
 SET_ASIDE = Operation("setting_aside")

@@ -21,6 +21,8 @@ RIGHTS = {
     "hosts.register": NODES | OPERATOR | ADMIN,
     "hosts.change": NODES | OPERATOR | ADMIN,
     "hosts.drain": NODES | OPERATOR | ADMIN,
+    "hosts.drain_live": NODES | OPERATOR | ADMIN,
+    "hosts.migrations": NODES | OPERATOR | ADMIN,
     "hosts.evacuate": NODES | OPERATOR | ADMIN,
     "hosts.outcome": NODES | OPERATOR | ADMIN,
     "hosts.accept_disk": NODES | OPERATOR | ADMIN,

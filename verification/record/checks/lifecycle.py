@@ -15,6 +15,7 @@ FROM = {
     "rebuild": ("ACTIVE", "SHUTOFF"),
     "resize": ("ACTIVE", "SHUTOFF"),
     "migrate": ("ACTIVE", "SHUTOFF"),
+    "live_migrate": ("ACTIVE",),
     "confirm": ("VERIFY_RESIZE",),
     "revert": ("VERIFY_RESIZE",),
 }
@@ -26,6 +27,7 @@ MEANWHILE = {
     "hard_reboot": ("HARD_REBOOT", "rebooting_hard"),
     "resize": ("RESIZE", "resize_migrating"),
     "migrate": ("RESIZE", "resize_migrating"),
+    "live_migrate": ("MIGRATING", "migrating"),
     "rebuild": ("REBUILD", "rebuilding"),
     "confirm": (None, "resize_confirming"),
     "revert": ("REVERT_RESIZE", "resize_reverting"),

@@ -140,7 +140,7 @@ class Record:
             call["who"] == "admin"
             or call["op"] in ("limit", "reserve")
             or call.get("kind") == "limits"
-            or call.get("verb") == "migrate"
+            or call.get("verb") in ("migrate", "live_migrate")
         )
 
     def is_away(self, group: str, t0: float, t1: float):

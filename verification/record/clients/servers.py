@@ -183,6 +183,7 @@ async def change(load: Load, who: str, vm: str, site: str, verb: str, node=None)
         "unpause": {"unpause": None},
         "rebuild": {"rebuild": {"imageRef": load.lab.image}},
         "migrate": {"migrate": None},
+        "live_migrate": {"os-migrateLive": {"host": None, "block_migration": "auto"}},
         "resize": {"resize": {"flavorRef": load.flavors.get(value)}},
     }[verb]
     return await load.call(
@@ -192,7 +193,7 @@ async def change(load: Load, who: str, vm: str, site: str, verb: str, node=None)
         "POST",
         path + "/action",
         body,
-        token=load.tokens["admin"] if verb == "migrate" else None,
+        token=load.tokens["admin"] if verb.endswith("migrate") else None,
         vm=vm,
         site=site,
         verb=verb,
@@ -214,6 +215,7 @@ async def live_out(load: Load, who: str, vm: str, site: str, steps: int) -> None
             "hard_reboot",
             "pause",
             "migrate",
+            "live_migrate",
             "rebuild",
         ],
         "ERROR": ["hard_reboot", "rebuild", "stop"],
@@ -227,7 +229,7 @@ async def live_out(load: Load, who: str, vm: str, site: str, steps: int) -> None
             return
         seen = await show(load, who, vm, site)
         verbs = choices.get(seen.get("row", [0] * 3)[2], ["edit", "stop", "confirm"])
-        verbs = [v for v in verbs if who != "fat" or v not in ("resize", "migrate")]
+        verbs = [v for v in verbs if who != "fat" or v not in ("resize", "migrate", "live_migrate")]
         done = await asyncio.gather(
             *(
                 change(load, who, vm, site, rng.choice(verbs))

@@ -13,7 +13,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from skerry.agent.guard import links, loading
+from skerry.agent.guard import connections, links, loading
 from skerry.agent.guard.announcements import announce
 from skerry.agent.guard.dhcp import Dhcp
 from skerry.agent.guard.links import ToolFailure
@@ -27,7 +27,7 @@ from skerry.agent.guard.protocol import (
     tap_of,
     wants_socket,
 )
-from skerry.agent.guard.ruleset import MAX_PORTS, ruleset, zones_for
+from skerry.agent.guard.ruleset import MAX_PORTS, ZONE, ruleset, zones_for
 from skerry.agent.guard.wants import Wants
 from skerry.agent.guard.wireguard import WireGuard, with_one_key_each
 from skerry.models.filters import (
@@ -97,10 +97,12 @@ class Guard:
             left_s = FAR_MEMBERS_LAST_S - order.age_s
             self._far_members_end_at = time.monotonic() + left_s if left_s > 0 else None
         order = replace(order, filters=filters, kept=frozenset(), age_s=0.0)
+        before = self.filters
         if is_new := order != self._order:
             self._order = order
             self._save(order)
         self._apply(order, is_new)
+        self._follow_arrivals(before)
         ready = {
             key: port.nic.mac
             for key, port in filters.ports.items()
@@ -122,10 +124,22 @@ class Guard:
             self._work()
         self._wireguard.hurry()
 
+    def _follow_arrivals(self, before: Filters) -> None:
+        """A guest that comes with its connections may have been here before."""
+        ports = self.filters.ports
+        were, are = (
+            {k for k, p in each.items() if p.is_arriving} for each in (before.ports, ports)
+        )
+        for port in (ports[key] for key in are - were):
+            connections.forget(port.nic.address, self._zones.get(port.network or 0, ZONE))
+        if (were - are) & ports.keys():
+            self.announce_arrivals()
+
     def announce_arrivals(self) -> None:
         """A guest that has moved here may send nothing, and be sought on its old host."""
         with suppress(ToolFailure):
-            found, ports = links.listed(), self.filters.ports
+            ports = {key: port for key, port in self.filters.ports.items() if not port.is_arriving}
+            found = links.listed()
             up = {k for k in ports if "LOWER_UP" in found.get(tap_of(k), {}).get("flags", ())}
             for key, port in ((key, ports[key]) for key in sorted(up - self._announced)):
                 with suppress(OSError, ToolFailure):

@@ -106,7 +106,7 @@ class Domains:
 
     def power(self, host: str, server_id: str) -> Power | None:
         """None if it is off and libvirt knows no reason, as after the machine has restarted."""
-        domain = self._own(host, server_id)
+        domain = self.own(host, server_id)
         if domain is None:
             return "stopped"
         state, reason = domain.state()
@@ -123,20 +123,20 @@ class Domains:
 
     def size(self, host: str, server_id: str) -> Shape | None:
         """Its CPUs and memory. None if it is off, as its next start defines it anew."""
-        domain = self._own(host, server_id)
+        domain = self.own(host, server_id)
         if domain is None or _is_off(domain):
             return None
         found = ElementTree.fromstring(domain.XMLDesc())
         return Shape(int(found.findtext("vcpu", "")), int(found.findtext("memory", "")) >> 10)
 
     def disk_names(self, host: str, server_id: str) -> set[str]:
-        if (domain := self._own(host, server_id)) is None:
+        if (domain := self.own(host, server_id)) is None:
             return set()
         sources = ElementTree.fromstring(domain.XMLDesc()).findall("devices/disk/source")
         return {Path(source.get("file", "")).name for source in sources}
 
     def has_qemu(self, host: str, server_id: str) -> bool:
-        domain = self._own(host, server_id)
+        domain = self.own(host, server_id)
         return domain is not None and bool(domain.isActive())
 
     def with_qemu(self, host: str) -> list[str]:
@@ -145,17 +145,17 @@ class Domains:
         for domain in active:
             # Someone else's may end at any time.
             with contextlib.suppress(libvirt.libvirtError):
-                if self._own(host, domain.UUIDString()):
+                if self.own(host, domain.UUIDString()):
                     server_ids.append(domain.UUIDString())
         return server_ids
 
     def is_running(self, host: str, server_id: str) -> bool:
-        domain = self._own(host, server_id)
+        domain = self.own(host, server_id)
         return domain is not None and domain.state()[0] == libvirt.VIR_DOMAIN_RUNNING
 
     def confine(self, host: str, guest: Guest) -> None:
         """It may have been started, or saved, before some of the host's CPUs were dedicated."""
-        domain, shared = self._own(host, guest.server_id), shared_cpus(self.layout)
+        domain, shared = self.own(host, guest.server_id), shared_cpus(self.layout)
         if shared and domain is not None and domain.isActive():
             mask = tuple(cpu in shared for cpu in range(max(shared) + 1))
             domain.pinEmulator(mask, libvirt.VIR_DOMAIN_AFFECT_LIVE)
@@ -166,12 +166,12 @@ class Domains:
                     domain.pinVcpuFlags(vcpu, mask, libvirt.VIR_DOMAIN_AFFECT_LIVE)
 
     def press_power_button(self, host: str, server_id: str) -> None:
-        if domain := self._own(host, server_id):
+        if domain := self.own(host, server_id):
             with contextlib.suppress(libvirt.libvirtError):
                 domain.shutdown()
 
     def cut_power(self, host: str, server_id: str) -> None:
-        if domain := self._own(host, server_id):
+        if domain := self.own(host, server_id):
             _destroy(domain)
             _drop_saved_memory(domain)
 
@@ -179,12 +179,12 @@ class Domains:
         self, host: str, guest: Guest, files: GuestFiles, before_running: Callable[[], None]
     ) -> None:
         """A guest that is off takes its shape from `guest`. `before_running` may refuse."""
-        domain = self._own(host, guest.server_id)
-        if domain is None and self._find(guest.server_id):
+        domain = self.own(host, guest.server_id)
+        if domain is None and self.find(guest.server_id):
             raise GuestFailure("A domain that is not this host's has the server's id.")
         # A stop defines nothing anew, so that it needs no room on the daemon's disk.
         if domain is None or (_is_off(domain) and guest.power != "stopped"):
-            domain = self.connection.defineXML(self._guest_xml(host, guest, files))
+            domain = self.connection.defineXML(self.guest_xml(host, guest, files))
         if guest.power == "stopped":
             self.cut_power(host, guest.server_id)
         elif self.power(host, guest.server_id) != guest.power:
@@ -208,14 +208,14 @@ class Domains:
 
     def remove(self, host: str, server_id: str) -> None:
         """libvirt may still be starting it for an agent that was killed, so this looks again."""
-        while domain := self._own(host, server_id):
+        while domain := self.own(host, server_id):
             _destroy(domain)
-            if self._find(server_id) and domain.isPersistent():
+            if self.find(server_id) and domain.isPersistent():
                 domain.undefineFlags(libvirt.VIR_DOMAIN_UNDEFINE_MANAGED_SAVE)
 
     def saved_taps(self, host: str, server_id: str) -> frozenset[str]:
         """Those of the NICs that it had when its memory was saved, if it was."""
-        domain = self._own(host, server_id)
+        domain = self.own(host, server_id)
         if domain is None or domain.isActive() or not domain.hasManagedSaveImage():
             return frozenset()
         # Saved memory that cannot be read is for its start to deal with.
@@ -227,7 +227,7 @@ class Domains:
 
     def replug(self, host: str, server_id: str, ports: StoredPorts) -> bool:
         """Whether it needs no more. One that is off gets its NICs when it starts."""
-        domain = self._own(host, server_id)
+        domain = self.own(host, server_id)
         if domain is None or not domain.isActive():
             return True
         nics = ElementTree.fromstring(domain.XMLDesc()).findall("devices/interface")
@@ -242,7 +242,7 @@ class Domains:
             domain.attachDevice(_nic_xml(tap, wanted[tap]))
         return not spare
 
-    def _find(self, server_id: str) -> libvirt.virDomain | None:
+    def find(self, server_id: str) -> libvirt.virDomain | None:
         try:
             return self.connection.lookupByUUIDString(server_id)
         except libvirt.libvirtError as error:
@@ -250,14 +250,14 @@ class Domains:
                 raise
         return None
 
-    def _own(self, host: str, server_id: str) -> libvirt.virDomain | None:
-        domain = self._find(server_id)
+    def own(self, host: str, server_id: str) -> libvirt.virDomain | None:
+        domain = self.find(server_id)
         if domain is None:
             return None
         mark = ElementTree.fromstring(domain.XMLDesc()).find(f"metadata/{{{NAMESPACE}}}guest")
         return domain if mark is not None and mark.get("host") == host else None
 
-    def _guest_xml(self, host: str, guest: Guest, files: GuestFiles) -> str:
+    def guest_xml(self, host: str, guest: Guest, files: GuestFiles) -> str:
         identity = f"""
             <name>skerry-{guest.server_id}</name>
             <uuid>{guest.server_id}</uuid>

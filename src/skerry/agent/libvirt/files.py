@@ -53,6 +53,8 @@ class GuestFiles:
         self.ephemeral, self._swap = directory / "ephemeral.qcow2", directory / "swap.qcow2"
         self.config_drive = directory / "config.iso"
         self.console_log = directory / "console.log"
+        # A live migration may have left its QEMU paused, or with settings that hinder a suspend.
+        self.sending = directory / "sending"
         self._record = directory / "guest.json"
         self._rebuilt = directory / "rebuilt.json"
         self._going_back = directory / "going-back"
@@ -170,6 +172,24 @@ class GuestFiles:
             qemu_img("resize", "-f", "qcow2", draft, f"{sizes.ephemeral_gb}G")
             sizes = sizes._replace(ephemeral_gb=0)
         self._draft_more_disks(sizes)
+
+    def outline(self) -> tuple[str, Any, dict[Any, int], bytes]:
+        """What `make_blank` needs at another host."""
+        sizes = {d.name: int(_info(d)["virtual-size"]) for d in (self.disk, *self.more_disks())}
+        image_format = _info(self.disk).get("backing-filename-format")
+        return self.image_sha256(), image_format, sizes, self.config_drive.read_bytes()
+
+    def make_blank(
+        self, image: Path, image_format: str, sizes: dict[str, int], drive: bytes
+    ) -> None:
+        """For a guest whose own writes are to be mirrored into them."""
+        base = self._hold(image)
+        _image_size(base, image_format)
+        for name, size in sizes.items():
+            backing = ("-b", base.name, "-F", image_format) if name == self.disk.name else ()
+            qemu_img("create", "-f", "qcow2", *backing, _draft_of(self.directory / name), str(size))
+        _draft_of(self.config_drive).write_bytes(drive)
+        self.install_disks()
 
     def _draft_more_disks(self, sizes: DiskSizes) -> None:
         if sizes.ephemeral_gb:

@@ -33,6 +33,7 @@ from skerry.agent.libvirt.files import DiskSizes, GuestFiles
 from skerry.agent.libvirt.held_images import HeldImages
 from skerry.agent.libvirt.images import ImageCache
 from skerry.agent.libvirt.layout import read_layout
+from skerry.agent.libvirt.live.steps import OPERATIONS, LiveSteps, Work
 from skerry.agent.libvirt.neighbours import Neighbours
 from skerry.agent.libvirt.ports import Ports
 from skerry.agent.libvirt.power import Key, PowerSwitch
@@ -94,6 +95,7 @@ class LibvirtHypervisor:
         self._unrecorded: set[Key] = set()
         self._awaiting_image: dict[str, int] = {}
         self._neighbours: Neighbours | None = None
+        self._live: LiveSteps | None = None
         self._address: str | None = None
         self._has_news = False
 
@@ -175,6 +177,8 @@ class LibvirtHypervisor:
         self._cache.from_site = lambda file: partial(from_site, rpc, file)
         self._held_images.rpc = rpc
         self._neighbours = Neighbours(rpc, self._cache, self.guest, self._files)
+        parts = self._daemon, self._neighbours, self._cache, self._ports, self._power, self._records
+        self._live = LiveSteps(rpc, *parts, self._files, self._run_alone)
         try:
             self._address = await self._neighbours.listen(
                 self._settings.address, self._settings.port
@@ -240,6 +244,8 @@ class LibvirtHypervisor:
     async def settle(self, host: str, server_id: str, then: Guest | None = None) -> None:
         cuts_power = then is not None and (then.power == "absent" or then.operation is HARD_REBOOT)
         await asyncio.sleep(0)  # For a job whose caller has just been cancelled to hear of that.
+        if then is not None and self._live:
+            self._live.sending.call_off((host, server_id))
         if then is not None and _gives_up(then) and (host, server_id) in self._abandoned:
             self._unwanted.add((host, server_id))
         if cuts_power and (host, server_id) in self._abandoned:
@@ -313,6 +319,8 @@ class LibvirtHypervisor:
             await self._ports.require(wanted)  # Before it loses its power.
         await self._await_daemon(may_give_up=found is None)
         async with AsyncExitStack() as held:
+            if wanted.operation in OPERATIONS:
+                return await self._move_live(held, key, wanted, blueprint)
             draft = None
             if found is None and wanted.operation.disk == "fetch":
                 draft = await self._fetch_disks(held, key, wanted, blueprint)
@@ -327,6 +335,29 @@ class LibvirtHypervisor:
             self._hold_pins(key, wanted)
             work = self._carry_out(key, found, wanted, draft, blueprint)
             await self._run(key, wanted.shape, work)
+
+    async def _move_live(
+        self, held: AsyncExitStack, key: Key, wanted: Guest, plan: Blueprint
+    ) -> None:
+        async def carry_out(work: Work) -> None:
+            self._may_have_run.discard(key)
+            try:
+                await work(partial(self._require_wanted, key))
+            except GuestFailure:
+                if key not in self._guests:
+                    await self._clear_away(key)
+                raise
+
+        if self._live is None:
+            raise GuestFailure("This host cannot reach the site's others.")
+        work = await self._live.prepare(held, key, wanted, plan)
+        await self.settle(*key)
+        self._room.check(key, wanted.shape)
+        await self._run(key, wanted.shape, carry_out(work))
+
+    async def _run_alone(self, key: Key, work: Callable[[], Coroutine[Any, Any, None]]) -> None:
+        await self.settle(*key)
+        await self._run(key, Shape(), work())
 
     def _hold_pins(self, key: Key, wanted: Guest) -> None:
         self._pinning = {
@@ -609,6 +640,7 @@ class LibvirtHypervisor:
         await self._daemon.call(Domains.remove, *key)
         await in_thread(self._files(key).remove)
         self._records.forget(key)
+        self._ports.arriving.discard(key[1])
         self._may_have_run.discard(key)
         self._unwanted.discard(key)
 
@@ -619,6 +651,10 @@ class LibvirtHypervisor:
 
     async def _look(self, key: Key) -> None:
         guest = self._guests[key]
+        if guest.power == "running" and self._live and self._files(key).sending.exists():
+            if self._live.sending.awaits_word(key):
+                return
+            await self._live.call_back(key)
         power: Power | None = await self._daemon.call(Domains.power, *key)
         if power is None and key in self._unwanted:
             return

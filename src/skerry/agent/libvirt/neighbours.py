@@ -31,8 +31,9 @@ from skerry.compute.agents.sessions import is_agent_of, speaks_for
 from skerry.models.directory import Sha256
 from skerry.models.hosts import Guest
 from skerry.models.operations import RESIZE
+from skerry.net import direct
 from skerry.net.addresses import facing
-from skerry.net.direct import Line, line_to
+from skerry.net.direct import Line
 from skerry.net.rpc import Method, Rpc
 from skerry.net.tls import TlsNetwork
 from skerry.net.topology import Identity
@@ -89,6 +90,7 @@ class Neighbours:
         self._rpc, self._runtime, self._cache = rpc, rpc.runtime, cache
         self._guest, self._files = guest, files
         self._offers: dict[Key, _Offer] = {}
+        self._leaving: set[Key] = set()
         self._is_neighbour = is_agent_of(rpc.site)
         cache.from_neighbour = lambda holder, sha256: partial(self._read_from, holder, sha256, None)
         rpc.serve(OFFER, self._offer, self._is_neighbour)
@@ -132,11 +134,11 @@ class Neighbours:
 
     async def _copy(self, key: Key, incoming: GuestFiles) -> ImageSource:
         """The site is asked each time, since a sender that restarts may have another port."""
-        sender = (await self._blueprint(key)).comes_from
+        sender = (await self.blueprint(key)).comes_from
         if sender is None:
             raise Conflict("Its host cannot send it.")
         there, manifest = (sender.host, key[1]), None
-        async with self._line_to(sender) as line:
+        async with self.line_to(sender) as line:
             while manifest is None:
                 manifest = await line.call(OFFER, there, SILENCE_S)
         for path, sha256 in (
@@ -151,7 +153,7 @@ class Neighbours:
     async def _read_from(
         self, holder: Neighbour, sha256: str, guest: Key | None, offset: int
     ) -> AsyncGenerator[Chunk, None]:
-        async with self._line_to(holder) as line:
+        async with self.line_to(holder) as line:
             while True:
                 data, size = await line.call(READ, Piece(sha256, offset, guest), SILENCE_S)
                 if not data:
@@ -159,20 +161,24 @@ class Neighbours:
                 yield Chunk(offset, data, size)
                 offset += len(data)
 
-    def _line_to(self, other: Neighbour) -> AbstractAsyncContextManager[Line]:
+    def line_to(self, other: Neighbour) -> AbstractAsyncContextManager[Line]:
         def is_expected(peer: Identity) -> bool:
             return self._is_neighbour(peer) and speaks_for(peer, frozenset([other.host]))
 
-        return line_to(self._rpc, other.address, is_expected)
+        return direct.line_to(self._rpc, other.address, is_expected)
 
-    async def _blueprint(self, key: Key) -> Blueprint:
+    async def blueprint(self, key: Key) -> Blueprint:
         return await self._rpc.call_group(self._rpc.site, BLUEPRINT, (*key, False), SITE_TIMEOUT_S)
 
     # Giving.
 
+    def note_leaving(self, key: Key) -> None:
+        """Its image can then be read, even if the cache has dropped it."""
+        self._leaving = {each for each in (*self._leaving, key) if self._guest(*each)}
+
     async def _offer(self, peer: Identity, key: Key) -> Manifest | None:
         self._offers = {k: o for k, o in self._offers.items() if o.guest == self._guest(*k)}
-        plan = await self._blueprint(key) if self._guest(*key) else None
+        plan = await self.blueprint(key) if self._guest(*key) else None
         target, left_with = (plan.goes_to, plan.left_with) if plan else (None, 0)
         if target is not None and not speaks_for(peer, frozenset([target])):
             raise Forbidden(f"That guest is not moving to {peer.name}.")
@@ -180,6 +186,7 @@ class Neighbours:
         is_leaving = guest and guest.operation is RESIZE and guest.power == "stopped"
         if target is None or guest is None or not is_leaving or guest.generation < left_with:
             raise Conflict(f"{key[0]} has no such guest that has stopped for a move.")
+        self.note_leaving(key)
         offer = self._offers.get(key)
         if offer is None or (offer.taker, offer.guest) != (peer.name, guest):
             summing = self._runtime.spawn(self._sum_up(self._files(key)), "checksum a disk")
@@ -204,7 +211,7 @@ class Neighbours:
         if piece.guest is not None:
             path = self._offered(peer, piece.guest, piece.sha256)
         elif not path.exists():  # A moving guest has its own link to its image.
-            links = (self._files(key).directory / (BASE + piece.sha256) for key in self._offers)
+            links = (self._files(key).directory / (BASE + piece.sha256) for key in self._leaving)
             path = next(filter(Path.exists, links), path)
         try:
             return await self._runtime.offload(_read_piece, path, piece.offset)

@@ -14,7 +14,7 @@ from skerry.agent.libvirt.settings import LibvirtSettings
 from skerry.compute.agents.protocol import MAX_ERROR_LENGTH
 from skerry.compute.far_ports.protocol import WANT, Wants
 from skerry.compute.filters.protocol import CALL_TIMEOUT_S, LEAST_GAP_S, FilterNews, HeldFilters
-from skerry.models.filters import server_of
+from skerry.models.filters import Filters, server_of
 from skerry.models.hosts import Guest, GuestOptions
 from skerry.net.rpc import Rpc
 from skerry.runtime import Runtime
@@ -47,6 +47,8 @@ class Ports:
         # As its guard last gave them. Its routers go on while it is down.
         self.outlets: dict[str, str] = {}
         self.tunnel_key = b""
+        # The servers whose guests have a QEMU here, and still run on another host.
+        self.arriving: set[str] = set()
         self._turn = asyncio.Lock()
         self._saved_taps: frozenset[str] = frozenset()
 
@@ -101,6 +103,18 @@ class Ports:
                 raise GuestFailure(f"The host cannot filter the guest's traffic. {cause}.")
             await asyncio.sleep(RETRY_S if self.trouble else LEAST_GAP_S)
 
+    async def announce(self, server_id: str) -> None:
+        """Its guest has arrived, and runs here now."""
+        self.arriving.discard(server_id)
+        await self._enforce()
+
+    def _marked(self, filters: Filters) -> Filters:
+        ports = {
+            key: replace(port, is_arriving=True) if server_of(key) in self.arriving else port
+            for key, port in filters.ports.items()
+        }
+        return replace(filters, ports=ports)
+
     def _ready(self) -> dict[str, StoredPorts]:
         """The stored ports of each guest that the site speaks of, if the guard has them all."""
         if self._news is None:
@@ -146,7 +160,12 @@ class Ports:
             news, before = self._news, self.trouble
             if news is not None:
                 kept = frozenset(self._held() - news.barred)
-                order = replace(order, filters=news.filters, kept=kept, saved_taps=self._saved_taps)
+                order = replace(
+                    order,
+                    filters=self._marked(news.filters),
+                    kept=kept,
+                    saved_taps=self._saved_taps,
+                )
                 order = replace(order, age_s=self._runtime.clock.monotonic() - self._heard_at)
             self._outcome = await enforce(self._settings.guard, order)
             if self._outcome.outlets or not self._outcome.error:

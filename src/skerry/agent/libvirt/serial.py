@@ -43,7 +43,7 @@ log = logging.getLogger(__name__)
 class _Consoles(Domains):
     def require_port(self, host: str, server_id: str) -> int:
         """Returns the domain's id, which is new at each start."""
-        domain = self._own(host, server_id)
+        domain = self.own(host, server_id)
         if domain is None or not domain.isActive():
             raise GuestFailure(NOT_RUNNING)
         if ElementTree.fromstring(domain.XMLDesc()).find("devices/serial[@type='pty']") is None:

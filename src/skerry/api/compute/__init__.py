@@ -14,6 +14,7 @@ from skerry.api.compute import (
     key_pairs,
     labels,
     launches,
+    migrations,
     providers,
     quotas,
     security_groups,
@@ -48,6 +49,6 @@ def add_routes(routes: Routes, services: Services) -> None:
             security_groups,
             floating_ips,
         ),
-        *(hypervisors, host_services, aggregates, absent),
+        *(hypervisors, host_services, aggregates, migrations, absent),
     ):
         resource.add_routes(compute_routes)

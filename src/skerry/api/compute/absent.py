@@ -15,11 +15,10 @@ _COLLECTIONS = {
     "/os-volumes": "volumes",
     "/os-snapshots": "volumes",
     "/os-hosts": "the old os-hosts API; use os-services and os-hypervisors",
-    "/os-migrations": "migration records; a server's action history shows its moves",
     "/os-instance_usage_audit_log": "the log of usage audits; use os-simple-tenant-usage",
     "/os-server-external-events": "events from other services",
     "/servers/{id}/diagnostics": "guest diagnostics",
-    "/servers/{id}/migrations": "live migration",
+    "/servers/{id}/migrations": "aborting or forcing a live migration; os-migrations lists them",
     "/servers/{id}/os-server-password": "guest passwords",
     "/servers/{id}/topology": "NUMA topology",
 }

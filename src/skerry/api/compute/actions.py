@@ -75,6 +75,14 @@ class _Migrate(Fields):
     host: Key | UnsetType | None = UNSET
 
 
+class _MigrateLive(Fields):
+    host: Key | None = None
+    block_migration: Flag = "auto"
+    # Room and groups' rules are checked whatever these say.
+    disk_over_commit: Flag = False
+    force: Flag | UnsetType = UNSET
+
+
 class _Evacuate(Fields):
     host: Key | None = None
     on_shared_storage: Flag = field(default=False, name="onSharedStorage")
@@ -142,6 +150,14 @@ def _migrate(call: Call, argument: Raw) -> orders.Action:
     return orders.Migrate(given(sent.host, None))
 
 
+def _migrate_live(call: Call, argument: Raw) -> orders.Action:
+    sent = _read(argument, _MigrateLive)
+    call.check_fields(sent, force=30)
+    if sent.block_migration != "auto":
+        flag(sent.block_migration, "block_migration")  # Its disks move either way.
+    return orders.MigrateLive(sent.host)
+
+
 def _evacuate(call: Call, argument: Raw) -> orders.Action:
     sent = _read(argument, _Evacuate)
     if flag(sent.on_shared_storage, "onSharedStorage"):
@@ -180,17 +196,17 @@ ACTIONS: dict[str, tuple[Callable[[Call, Raw], orders.Action], int]] = {
     "unlock": (_plain(orders.Unlock()), 202),
     "forceDelete": (_plain(orders.Delete()), 202),
     "migrate": (_migrate, 202),
+    "os-migrateLive": (_migrate_live, 202),
     "evacuate": (_evacuate, 200),
     "os-resetState": (_reset_state, 202),
 }
-ADMIN_ACTIONS = ("migrate", "evacuate", "os-resetState")
+ADMIN_ACTIONS = ("migrate", "os-migrateLive", "evacuate", "os-resetState")
 UNSUPPORTED_ACTIONS = {
     name: feature
     for feature, names in {
         "rotating backups; use createImage": "createBackup",
         "shelving": "shelve shelveOffload unshelve",
         "rescue mode": "rescue unrescue",
-        "live migration": "os-migrateLive",
         "guest passwords": "changePassword",
         "crash dumps": "trigger_crash_dump",
         serial_consoles.OTHER_CONSOLES: "os-getVNCConsole os-getSPICEConsole os-getRDPConsole",

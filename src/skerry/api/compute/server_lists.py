@@ -53,7 +53,7 @@ _SINCE = dict(tags=26, tags_any=26, not_tags=26, not_tags_any=26, changes_before
 # Nova's other statuses are valid filters too, although no server here is ever in them.
 _STATUSES = {
     *get_args(Status),
-    *("MIGRATING", "PASSWORD", "RESCUE", "SHELVED", "SHELVED_OFFLOADED", "SOFT_DELETED"),
+    *("PASSWORD", "RESCUE", "SHELVED", "SHELVED_OFFLOADED", "SOFT_DELETED"),
 }
 
 

@@ -7,6 +7,7 @@ from skerry.compute.agents.sessions import is_agent_of, require_hosts
 from skerry.compute.attachments.interface import SiteFacts
 from skerry.compute.claims import host_named
 from skerry.compute.site.settings import settings_of
+from skerry.compute.steps.live import RECEIVING
 from skerry.compute.steps.move import ARRIVING
 from skerry.directory.placement import home_of
 from skerry.identity import Tokens
@@ -47,7 +48,8 @@ def serve_blueprints(homes: Homes, tokens: Tokens) -> None:
         if claim is None or claim.unknown or claim.tombstone or server is None:
             raise Conflict(f"{host} holds no claim for that server.")
         flavor = server.move.new_flavor if server.move else server.flavor
-        move = server.move if server.task == ARRIVING.task else None
+        is_received = server.move and server.move.stage == RECEIVING.name
+        move = server.move if server.task == ARRIVING.task or is_received else None
         sender = images.as_neighbour(host_named(reader, move.source)) if move else None
         site = SiteFacts(homes.topology.group(homes.site).number, settings_of(reader, homes.site))
         # A disk that moves brings its image with it.

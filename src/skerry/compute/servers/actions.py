@@ -15,6 +15,7 @@ from skerry.compute.orders import (
     Evacuate,
     Lock,
     Migrate,
+    MigrateLive,
     Rebuild,
     ResetState,
     Resize,
@@ -34,6 +35,7 @@ from skerry.compute.steps import (
     delete,
     engine,
     evacuate,
+    live,
     move,
     power,
     rebuild,
@@ -88,16 +90,17 @@ _VERBS = {
     Rebuild: "rebuild",
     Resize: "resize",
     Migrate: "migrate",
+    MigrateLive: "live_migrate",
     Evacuate: "evacuate",
     ConfirmResize: "confirm",
     RevertResize: "revert",
     Snapshot: "snapshot",
 }
-_FOR_ADMINS = (Migrate, Evacuate, ResetState)
+_FOR_ADMINS = (Migrate, MigrateLive, Evacuate, ResetState)
 # Each gives a stranded server a host again.
 _RESCUES = ("evacuate", "rebuild", "hard_reboot")
 # A real guest takes a new size only when it boots.
-_KEEP_THE_SIZE = ("pause", "unpause", "suspend", "resume", "snapshot")
+_KEEP_THE_SIZE = ("pause", "unpause", "suspend", "resume", "snapshot", "live_migrate")
 # By then after a break, each host has been heard, or its servers are marked.
 ROLL_CALL_S = 4.5
 # A request for a server that is gone reads this many at most.
@@ -242,7 +245,7 @@ class Actions:
             )
         if verb not in ("confirm", "revert", "snapshot"):
             books.require_means(tx, server, server.flavor)
-        if isinstance(action, Resize | Migrate | Snapshot):
+        if isinstance(action, Resize | Migrate | MigrateLive | Snapshot):
             _check_host_is_up(tx, server)
         match action:
             case Resize():
@@ -250,10 +253,14 @@ class Actions:
                 _check_new_flavor(tx, server, act.flavor)
                 server = replace(server, disk_config=action.disk_config or server.disk_config)
                 return move.start(tx, books, server, act.flavor)
-            case Migrate() | Evacuate() if action.host and action.host == server.host:
+            case Migrate() | MigrateLive() | Evacuate() if (
+                action.host and action.host == server.host
+            ):
                 raise Invalid(f"Instance {server.id} is already on {server.host}.")
             case Migrate():
                 return move.start(tx, books, server, None, action.host)
+            case MigrateLive():
+                return live.start(tx, books, server, action.host)
             case Evacuate():
                 return evacuate.start(tx, books, server, action.host)
             case Snapshot():

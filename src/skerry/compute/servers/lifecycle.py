@@ -41,6 +41,7 @@ STEPS = {
                         "REBUILD", "rebuild_spawning", None, "evacuate"),
     "resize":      Step(_UP_OR_OFF, "RESIZE", "resize_migrating", None, "resize"),
     "migrate":     Step(_UP_OR_OFF, "RESIZE", "resize_migrating", None, "migrate"),
+    "live_migrate": Step(("ACTIVE",), "MIGRATING", "migrating", "running", "live-migration"),
     "confirm":     Step(("VERIFY_RESIZE",), None, "resize_confirming", None, "confirmResize"),
     "revert":      Step(("VERIFY_RESIZE",), "REVERT_RESIZE", "resize_reverting", None,
                         "revertResize"),

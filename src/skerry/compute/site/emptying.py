@@ -13,7 +13,7 @@ from skerry.compute.servers.lifecycle import DELETING, STEPS
 from skerry.compute.site import hosts
 from skerry.compute.site.departures import Departures
 from skerry.compute.site.settings import reconciled_settings
-from skerry.compute.steps import engine, move, together
+from skerry.compute.steps import engine, live, move, together
 from skerry.compute.steps.books import Books
 from skerry.compute.steps.evacuate import rescue
 from skerry.compute.steps.stage import is_awaited
@@ -24,6 +24,7 @@ from skerry.runtime.errors import Conflict, NoCapacity, Unavailable
 
 # Each one reads every host, and the site commits nothing else meanwhile.
 SERVERS_PER_TRANSACTION = 16
+_MOVES_COLD = "Its affinity group can only move as one, with a reboot. Drain without --live."
 _RUNS_UNKNOWN = "Its guest runs here, and no server accounts for it. See `skerry doctor`."
 
 
@@ -41,7 +42,7 @@ class EmptyingOrder(msgspec.Struct, frozen=True):
         return self.host, *self.others
 
 
-def drain(tx: Transaction, books: Books, batch: EmptyingOrder) -> Emptied:
+def drain(tx: Transaction, books: Books, batch: EmptyingOrder, is_live: bool = False) -> Emptied:
     """All of the hosts are disabled first, so that no server moves from one to another."""
     for name in batch.hosts:
         host = hosts.existing(tx, name)
@@ -59,7 +60,11 @@ def drain(tx: Transaction, books: Books, batch: EmptyingOrder) -> Emptied:
         moving = server.move
         if moving and moving.confirms_itself and moving.target not in batch.hosts:
             return server  # An earlier drain is moving it.
+        if is_live and server.status == "ACTIVE":
+            return _migrate_live(tx, books, server)
         if moving is None and server.group and together.must_move_together(tx, server):
+            if is_live:
+                raise Conflict(_MOVES_COLD)
             if not together.is_moving(tx, server):
                 together.plan(tx, books, server, _action(tx, batch, "migrate"))
                 engine.resume_group_move(tx, books, server.group.id)
@@ -70,6 +75,13 @@ def drain(tx: Transaction, books: Books, batch: EmptyingOrder) -> Emptied:
         return move.start(tx, books, server, None, confirms_itself=True)
 
     return _send_away(tx, books, batch, "migrate", migrate, _servers_on(tx, batch.hosts))
+
+
+def _migrate_live(tx: Transaction, books: Books, server: Server) -> Server:
+    if server.group and together.must_move_together(tx, server):
+        raise Conflict(_MOVES_COLD)
+    move.require_may_migrate(tx, books, server, "live_migrate")
+    return live.start(tx, books, server)
 
 
 def evacuate(tx: Transaction, books: Books, batch: EmptyingOrder) -> Emptied:
@@ -158,7 +170,8 @@ def _send_away(
             busy += [server_id] * _is_busy(tx, server)
         else:
             if leaving is not server:
-                history.record(tx, server, _action(tx, batch, verb))
+                step = "live_migrate" if leaving.task == live.TASK else verb
+                history.record(tx, server, _action(tx, batch, step))
                 engine.save(tx, books, leaving)
             moving.append(server_id)
     return Emptied(tuple(moving), staying, tuple(busy))

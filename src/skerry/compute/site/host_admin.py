@@ -20,6 +20,8 @@ from skerry.compute.orders import (
     Outcome,
     SettingsChange,
 )
+from skerry.compute.servers import migrations
+from skerry.compute.servers.migrations import Migration
 from skerry.compute.site import cross_check, emptying, hosts, overlaps, settings
 from skerry.compute.site.admin_calls import (
     AdminCalls,
@@ -52,6 +54,14 @@ CHANGE: Procedure[Signed[tuple[str, HostChange]], Host] = admin_procedure(
 )
 DRAIN: Procedure[Signed[EmptyingOrder], Emptied] = admin_procedure(
     "hosts.drain", EmptyingOrder, Emptied
+)
+# A leader of 0.8.0 would ignore a field that asked for this, and reboot the guests.
+DRAIN_LIVE: Procedure[Signed[EmptyingOrder], Emptied] = admin_procedure(
+    "hosts.drain_live", EmptyingOrder, Emptied
+)
+# Of one server, or of all.
+MIGRATIONS: Procedure[Signed[Any], list[Migration]] = admin_procedure(
+    "hosts.migrations", str | None, list[Migration]
 )
 EVACUATE: Procedure[Signed[EmptyingOrder], Emptied] = admin_procedure(
     "hosts.evacuate", EmptyingOrder, Emptied
@@ -131,6 +141,8 @@ def serve_host_admin(
     gate.read(FIND, hosts.detail)
     gate.write(CHANGE, change)
     gate.write(DRAIN, lambda tx, body: emptying.drain(tx, books, body))
+    gate.write(DRAIN_LIVE, lambda tx, body: emptying.drain(tx, books, body, is_live=True))
+    gate.read(MIGRATIONS, migrations.at_site)
     gate.write(EVACUATE, evacuate)
     gate.write(ACCEPT_DISK, accept_disk)
     gate.read(OUTCOME, lambda view, body: emptying.outcome(view, *body))
@@ -212,6 +224,18 @@ class HostAdmin:
     async def drain(self, caller: Caller | None, host: Host, **options: Any) -> Emptied:
         """The options are further fields of EmptyingOrder."""
         return await self._empty(caller, host, DRAIN, options)
+
+    async def drain_live(self, caller: Caller | None, host: Host, **options: Any) -> Emptied:
+        return await self._empty(caller, host, DRAIN_LIVE, options)
+
+    async def migrations(self, caller: Caller) -> tuple[list[Migration], list[str]]:
+        """With the sites that could not be asked."""
+        return await self._calls.read_everywhere(caller, MIGRATIONS)
+
+    async def migrations_of(self, caller: Caller, server_id: str) -> list[Migration]:
+        number = site_number_of(server_id)
+        site = None if number is None else self._site_numbered(number)
+        return await self._calls.read(caller, site, MIGRATIONS, server_id) if site else []
 
     async def evacuate(self, caller: Caller | None, host: Host, **options: Any) -> Emptied:
         return await self._empty(caller, host, EVACUATE, options)

@@ -11,6 +11,7 @@ from skerry.compute.steps import (
     confirm,
     delete,
     found,
+    live,
     move,
     power,
     rebuild,
@@ -26,7 +27,7 @@ from skerry.models import operations
 from skerry.models.hosts import Claim, Host
 from skerry.models.servers import Server
 
-_KINDS = (boot, power, rebuild, move, together, confirm, revert, snapshot, delete)
+_KINDS = (boot, power, rebuild, move, live, together, confirm, revert, snapshot, delete)
 _UNLESS_LISTED: dict[Event, Follow] = {"forgotten": found.drop_task}
 STAGES = {stage.name: stage for kind in _KINDS for stage in kind.NEXT}
 NEXT: dict[tuple[str, Event], Follow] = {

@@ -58,7 +58,7 @@ def start(
     if target.real_guests and new.disk_gb < server.flavor.disk_gb:
         raise Conflict(f"The disk of instance {server.id} cannot shrink. Nothing was done.")
     if not stays:
-        _require_may_leave(tx, target, server)
+        require_may_leave(tx, target, server)
         need = need_of(server, target, new, named_host)
         need = need if heeds_group else need._replace(group=None)
         try:
@@ -81,17 +81,19 @@ def start(
     return instructed(tx, moving, RESIZING, target.name, flavor=new)
 
 
-def require_may_migrate(tx: Transaction, books: Books, server: Server) -> None:
-    allowed_step(server, "migrate")
+def require_may_migrate(
+    tx: Transaction, books: Books, server: Server, verb: str = "migrate"
+) -> None:
+    allowed_step(server, verb)
     require_heard(tx, server)
     books.require_means(tx, server, server.flavor)
     source = claims.host_named(tx, server.host or "")
     if source.fenced or not source.up:
         raise Conflict(f"The host of instance {server.id} is down or fenced. Nothing was done.")
-    _require_may_leave(tx, source, server)
+    require_may_leave(tx, source, server)
 
 
-def _require_may_leave(tx: Transaction, host: Host, server: Server) -> None:
+def require_may_leave(tx: Transaction, host: Host, server: Server) -> None:
     if obstacle := _why_it_cannot_leave(tx, host, server):
         raise Conflict(f"Instance {server.id} cannot leave its host: {obstacle}")
 
@@ -147,7 +149,7 @@ def not_arrived(tx: Transaction, books: Books, server: Server, answer: Answer) -
         moving = _elsewhere(tx, books, server)
         return moving or revert.restart_at_source(tx, with_fault(tx, server, answer.error))
     new_flavor = move_of(server).new_flavor
-    server = with_fault(tx, revert.turned(server), answer.error)
+    server = with_fault(tx, revert.turned(tx, server), answer.error)
     if answer.power == "stopped":
         return revert.start_older(tx, books, server, answer)
     return instructed(tx, server, revert.TURNING, answer.claim.host, "stopped", new_flavor)

@@ -5,7 +5,7 @@ A revert that fails leaves both copies as they were, even if their hosts are fen
 
 from skerry.compute import claims
 from skerry.compute.server_groups import groups
-from skerry.compute.servers import left_copies
+from skerry.compute.servers import left_copies, migrations
 from skerry.compute.steps import confirm, found
 from skerry.compute.steps.books import Books
 from skerry.compute.steps.stage import (
@@ -43,10 +43,11 @@ def start(tx: Transaction, books: Books, server: Server) -> Server:
     confirm.require_up(tx, server, move.source)
     groups.check_may_end_move(tx, server, move.source, move.target)
     tx.delete(UnconfirmedResize(server_id=server.id))
-    return instructed(tx, turned(server), TURNING, move.target, "stopped")
+    return instructed(tx, turned(tx, server), TURNING, move.target, "stopped")
 
 
-def turned(server: Server) -> Server:
+def turned(tx: Transaction, server: Server) -> Server:
+    migrations.note_ends(tx, server, move_of(server))
     return replace(starting(server, "revert"), move=move_of(server).reversed(), host_was_named=True)
 
 

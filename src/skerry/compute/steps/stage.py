@@ -8,7 +8,7 @@ import msgspec
 from skerry.compute import claims
 from skerry.compute.attachments.pins import books as pins
 from skerry.compute.kept_room import places
-from skerry.compute.servers import history
+from skerry.compute.servers import history, migrations
 from skerry.compute.servers.lifecycle import STATUS_AT_REST, STEPS
 from skerry.compute.steps.books import MAX_HOSTS_TRIED, MAX_TRIES, Books
 from skerry.mapper import Transaction, replace
@@ -174,6 +174,8 @@ def settled(
     tx: Transaction, books: Books, server: Server, host: str, flavor: ServerFlavor
 ) -> Server:
     """At rest with no move, and charged only for that flavor."""
+    if server.move:
+        migrations.note_ends(tx, server, server.move)
     resting = at_rest(replace(server, move=None, host=host, flavor=flavor))
     if spare := server.charge - resting.charge:
         books.quota.release(tx, server.project_id, spare)

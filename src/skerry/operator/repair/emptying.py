@@ -12,9 +12,9 @@ from skerry.operator.repair.crew import Crew
 from skerry.runtime.errors import Invalid
 
 
-async def drain(crew: Crew, names: tuple[str, ...]) -> Emptied:
+async def drain(crew: Crew, names: tuple[str, ...], is_live: bool = False) -> Emptied:
     admin, hosts = HostAdmin(crew.operator.homes), await _at_one_site(crew, names)
-    return await _Job(crew, admin, hosts, admin.drain).run()
+    return await _Job(crew, admin, hosts, admin.drain_live if is_live else admin.drain).run()
 
 
 async def evacuate(crew: Crew, names: tuple[str, ...]) -> Emptied:
