@@ -219,6 +219,7 @@ CASES = [
     _action("member", 202, "server", "createImage", {"name": "a", "metadata": {"a": "b"}}),
     _action("member", 501, "server", "shelve"),
     _action("admin", 202, "server", "migrate", {"host": None}),
+    _action("admin", 202, "server", "os-migrateLive", {"host": None}),
     _action("admin", 400, "server", "evacuate", {"host": None}),
     _action("admin", 202, "server", "os-resetState", {"state": "error"}),
     _compute("reader", 200, "GET", "/images", microversion="2.35"),
