@@ -114,7 +114,9 @@ class Disks:
             # Nothing can stop a guest while its hypervisor refuses to.
             if host not in self.off and {host, "*"}.isdisjoint(held.faults.change_fails_on)
             for guest in held.guests(host)
+            # A live migration holds these still, and only another instruction could run one.
             if guest.is_on
+            and not (guest.power == "paused" and guest.operation in (RECEIVE, DEPART))
         ]
         if len({guest.server_id for guest in running}) < len(running):
             raise Violation("no guest runs twice", str(running))

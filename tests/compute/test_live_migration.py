@@ -9,6 +9,7 @@ from skerry.compute.steps import live
 from skerry.models import operations
 from skerry.models.servers import Server
 from tests.compute.sites import HOST_1, HOST_2, cores_used
+from tests.compute.test_restore import back_up, restore
 
 ANY_HOST = {"host": None, "block_migration": "auto"}
 STAGES = (live.RECEIVING, live.DEPARTING, live.TAKING_OVER, live.ERASING)
@@ -157,6 +158,18 @@ def test_it_outlives_its_leader_and_its_agent(site, server_id, stage):
     site.world.run_for(10)
     assert site.powers_of(server_id) == {HOST_2: "running"}
     site.assert_books_balance()
+
+
+@pytest.mark.usefixtures("no_archives")
+def test_a_site_that_has_only_its_guests_to_go_by_keeps_the_copy_that_has_run(site, server_id):
+    run_until(site, server_id, live.DEPARTING)
+    site.agent.kill()
+    backup = back_up(site)
+    restore(site, backup)
+    site.agent.start()
+    site.world.run_for(15)
+    site.admin.wait_for(server_id, "ACTIVE")
+    assert (site.host_of(server_id), site.powers_of(server_id)[HOST_1]) == (HOST_1, "running")
 
 
 def test_what_cannot_move_is_refused_with_the_reason(site, server_id):

@@ -32,7 +32,7 @@ from skerry.compute.steps.books import Books
 from skerry.compute.steps.stage import Answer, in_error, is_awaited
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.hosts import Claim, Guest, Stranded
-from skerry.models.operations import ARRIVE, RESIZE
+from skerry.models.operations import ARRIVE, RECEIVE, RESIZE
 from skerry.models.servers import Server
 
 CHANGED = (
@@ -286,7 +286,8 @@ class Reconciler:
             return
         # At any other time a claim may hold an instruction that failed, and not its guest.
         is_found = unheard or source.guest.operation is RESIZE
-        if is_found and source.guest.generation > target.guest.generation:
+        has_never_run = unheard and target.guest.operation is RECEIVE
+        if has_never_run or (is_found and source.guest.generation > target.guest.generation):
             self._follow(tx, server, source.host, source.guest)
         elif source.guest.is_on:
             left_copies.stop(tx, source)  # A fence wrote off the revert that started it.
