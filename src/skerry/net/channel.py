@@ -405,6 +405,16 @@ class Channel:
         self._tell_if_due(now)
         if kind in (MESSAGE, CALL):
             self._on_request(self, envelope, deadline)
+        elif kind in (REPLY, ERROR) and (call := self.calls.get(envelope.call_id)):
+            if now - call.sent_at < self.round_trip_s:
+                self.round_trip_s = now - call.sent_at
+            try:
+                if kind == REPLY:
+                    call.succeed(call.method.decode_reply(envelope.body))
+                else:
+                    self._take_error(call, _decode_error(envelope.body).unpack())
+            except (*MALFORMED, TypeError) as error:
+                call.give_up(f"sent an answer that this version cannot read ({error})")
         elif kind == CLOCK:
             with suppress(*MALFORMED):
                 link_clock.hear(_decode_seconds(envelope.body), now)
@@ -425,13 +435,3 @@ class Channel:
             self._tell_if_due(now)
         elif kind == PACK and not is_packed:
             self._receive_pack(envelope.body)
-        elif kind in (REPLY, ERROR) and (call := self.calls.get(envelope.call_id)):
-            if now - call.sent_at < self.round_trip_s:
-                self.round_trip_s = now - call.sent_at
-            try:
-                if kind == REPLY:
-                    call.succeed(call.method.decode_reply(envelope.body))
-                else:
-                    self._take_error(call, _decode_error(envelope.body).unpack())
-            except (*MALFORMED, TypeError) as error:
-                call.give_up(f"sent an answer that this version cannot read ({error})")
