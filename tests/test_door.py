@@ -270,6 +270,12 @@ def test_a_sites_largest_tenant_is_not_paced_for_what_an_election_held_up(world,
     assert all(fate.is_served for fate in site.serve(load))
 
 
+def test_an_election_too_quick_for_a_marker_is_a_burst_at_a_full_site(world):
+    site = Site(world)
+    elect(world, site, 0.22)
+    assert all(fate.is_served for fate in site.serve(steady(1100, 2, "launch", "abcd")))
+
+
 def test_a_flood_that_follows_an_election_is_paced_soon_after(world):
     site = Site(world)
     elect(world, site, 0.4)

@@ -79,7 +79,7 @@ class Charges:
         # While its group lacks a member, it needs its spare room for that member's clients.
         self.is_short_handed: Callable[[], bool] = lambda: False
         self._leader: str | None = None
-        self._catches_up_until = -math.inf
+        self.catches_up_until = -math.inf
         self._shares: dict[str, float] = {}
         self._lately_s: dict[str, float] = {}
         # Since the last review. Work that no project caused is under None.
@@ -107,7 +107,7 @@ class Charges:
     def note_leader(self, leader: str | None) -> None:
         if leader and leader != self._leader:
             if self._leader:
-                self._catches_up_until = self._now() + CATCH_UP_S
+                self.catches_up_until = self._now() + CATCH_UP_S
             self._leader = leader
 
     def wait_s(self, project_id: str, now: float) -> float:
@@ -156,7 +156,7 @@ class Charges:
             # Its requests may have become cheaper, which the few that begin would be slow to show.
             used = min(1.0, shares.get(name, 0.0) / allowed)
             pace.gap_s = used * pace.spent_s / max(pace.begun, 0.5) / allowed
-        if self._busy > ROOM_SHARED and now >= self._catches_up_until:
+        if self._busy > ROOM_SHARED and now >= self.catches_up_until:
             # Pacing has its own cost, which would keep a core with little to spare full.
             least = ROOM_SHARED if self.is_short_handed() else LEAST_SHARE
             for name, share in shares.items():

@@ -325,7 +325,7 @@ class Door:
     def _look(self, now: float) -> None:
         peaks, self._looked_at = self._peaks, now
         peaks.append(self._peak)
-        if is_excused := now < self._excused_until:
+        if is_excused := now < max(self._excused_until, self._charges.catches_up_until):
             peaks.extend([0] * LOOKS)
             self._stands_since = now
         is_long = min(peaks) > SHORT_QUEUE_TURNS * self._turns.places
