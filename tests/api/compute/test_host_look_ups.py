@@ -63,6 +63,7 @@ def statuses(admin, host):
 def unheard_of_site(fleet, monkeypatch):
     """A running site that has joined, while the news has yet to reach site-001."""
     monkeypatch.setattr(FeedReader, "_pull", lambda *_, **__: asyncio.sleep(1))
+    monkeypatch.setattr("skerry.directory.marks.is_genuine", lambda *_: False)  # Nor by trustees.
     fleet.world.run_for(5)
     name, position = "site-009", fleet.groups["site-003"].position
     site = Group(name, "site", 9, "region-01", (member(f"{name}/node-1", name),), False, position)
