@@ -142,6 +142,15 @@ def test_a_far_port_costs_a_round_trip_and_keeps_its_place(fleet, neutron, port)
     assert [nic["port_id"] for nic in nics][1:] == [port["id"], near["id"]]
 
 
+def test_no_list_shows_a_port_as_free_between_its_coming_and_its_attachment(fleet, neutron, port):
+    fleet.tenant.boot(site=OTHER, **on({"id": port["network_id"]}))
+    with patch.object(LateNics, "_finish", side_effect=Unavailable("It is slow.")):
+        server_id = fleet.tenant.launch(site=OTHER, **on(port)).expect(202).id
+        listed = {each["id"]: each["device_id"] for each in neutron.listed("port")}
+        assert listed[port["id"]] == server_id
+    fleet.tenant.wait_for(server_id, "ACTIVE")
+
+
 def test_a_site_that_is_cut_before_a_port_comes_keeps_it_only_briefly(fleet, neutron, port):
     with patch.object(LateNics, "_try", side_effect=Unavailable("It is slow.")):
         waiting = fleet.tenant.launch(site=OTHER, **on(port)).expect(202).id

@@ -141,8 +141,8 @@ class Promise(Record, kw_only=True, frozen=True):
     id: str
     request_id: str
     at_ms: int
-    # By this site, which may have yet to get the port. It then lasts as long as its LateNic.
-    is_accepted: bool = False
+    # If this site has accepted it, and may have yet to get the port. It then lasts as its LateNic.
+    server_id: str = ""
 
 
 @model("port_trail", home="site", key=("id",), indexes=[("project_id",)])

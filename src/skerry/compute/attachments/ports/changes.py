@@ -61,9 +61,8 @@ def serve_changes(homes: Homes, tokens: Tokens) -> None:
             case orders.MovePort():
                 asked_for = order.port_id, order.request_id
                 owner = own_row(tx, site, caller, PortRow, *asked_for).project_id
-                moving.freeze(
-                    tx, ports.free_port(tx, site, owner, *asked_for), homes.site, order.site
-                )
+                row = ports.free_port(tx, site, owner, *asked_for)
+                moving.freeze(tx, row, homes.site, order.site, order.request_id)
                 return Done()
             case orders.PromisePorts() | orders.EndPromises():
                 return _promise(tx, site, caller, order)

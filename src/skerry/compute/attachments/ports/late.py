@@ -71,7 +71,7 @@ class LateNics:
                 "Nothing was created."
             )
         for port_id in promised:
-            promises.make(tx, port_id, server.request_id, is_accepted=True)
+            promises.make(tx, port_id, server.request_id, server.id)
             shares.join(tx, server.project_id, for_ports=True)
         late = LateNic(
             server_id=server.id,

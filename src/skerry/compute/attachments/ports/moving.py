@@ -26,10 +26,11 @@ def require_can_follow(row: PortRow, here: str, site: str) -> None:
         )
 
 
-def freeze(tx: Transaction, row: PortRow, here: str, site: str) -> None:
+def freeze(tx: Transaction, row: PortRow, here: str, site: str, request_id: str) -> None:
     """The site's leader then offers it to the region, until that has answered."""
     require_can_follow(row, here, site)
-    promises.end(tx, row.id)
+    if request_id:  # The region may refuse for a moment, and the port is then thawed.
+        promises.make(tx, row.id, request_id)
     share = shares.share_of(tx, row.project_id)
     tx.put(share, leaving=share.leaving | {row.id: site}, turn=tx.revision)
 

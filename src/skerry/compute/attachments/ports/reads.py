@@ -72,7 +72,7 @@ def serve_reads(homes: Homes, tokens: Tokens) -> None:
 
     def awaits_move(reader: Reader, asked: Scan) -> bool:
         named = (reader.get(PortRow, each) for each in asked.ids + asked.awaited)
-        return bool(frozen_among(reader, list(filter(None, named))))
+        return bool(frozen_among(reader, [promises.as_shown(reader, r) for r in named if r]))
 
     def may_miss_a_port(asked: Scan, reader: Reader) -> bool:
         if not reader.restored_at or set(asked.network_ids) == {own_network}:
@@ -96,6 +96,7 @@ def serve_reads(homes: Homes, tokens: Tokens) -> None:
 
     def ports(reader: Reader, asked: Scan) -> Found:
         rows, reached = scan(reader, PortRow, asked)
+        rows = [promises.as_shown(reader, row) for row in rows]
         require_settled(reader, partial(_may_any_be_gone, [row.id for row in rows]))
         moved, last_trail = trails(reader, asked)
         heard = moves_heard(reader, key := asked.project_id or "")
