@@ -185,6 +185,15 @@ def wanted_by(host):
     return set(asyncio.run(within_a_moment()) or ())
 
 
+def test_a_first_arp_request_is_answered_when_the_way_has_come(sites):
+    east, new = sites.hosts[0], Guest(2, "front", Nic("192.168.1.44", "f6:01:00:00:00:44"))
+    answer = b"\0\2" + bytes.fromhex(new.nic.mac.replace(":", ""))
+    east.write("red1", arp(RED_1, new.nic))
+    east.order(filters_of(0, GUESTS | {"new": new}, (), sites.keys))
+    answered = {tap: [answer in f for f in east.frames_at(tap, 0.5)] for tap in ("red1", "blue1")}
+    assert (sum(answered["red1"]), sum(answered["blue1"])) == (1, 0)
+
+
 def test_a_host_asks_for_the_far_addresses_that_it_has_no_way_to(sites):
     east, vnis = sites.hosts[0], VNIS["east"]
     known = {(vnis[name], RED_2.address) for name in ("front", "blue")}

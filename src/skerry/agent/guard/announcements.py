@@ -8,12 +8,19 @@ from skerry.models.filters import Nic
 
 EVERYONE = b"\xff" * 6
 _ARP_REQUEST = struct.pack("!HHHBBH", 0x0806, 1, 0x0800, 6, 4, 1)
+_ARP_REPLY = _ARP_REQUEST[:-1] + b"\2"
 
 
 def announce(link: str, nic: Nic) -> None:
     """Tell switches and neighbours that those addresses are now behind that link."""
     mac, address = packed_mac(nic.mac), socket.inet_aton(nic.address)
     send(link, EVERYONE + mac + _ARP_REQUEST + mac + address + bytes(6) + address)
+
+
+def answer_arp(tap: str, asker: Nic, nic: Nic) -> None:
+    """In that NIC's name."""
+    own, other = (packed_mac(each.mac) + socket.inet_aton(each.address) for each in (nic, asker))
+    send(tap, other[:6] + own[:6] + _ARP_REPLY + own + other)
 
 
 def send(link: str, frame: bytes) -> None:

@@ -277,9 +277,9 @@ def serve(path: Path, on_ready: Callable[[], None]) -> None:
         guard.look()
         on_ready()
         while True:
-            within_s = 0 if guard.is_busy else LOOK_EVERY_S
+            within_s = 0 if guard.is_busy else wants.answer_requests(guard.filters)
             own = [listener, link_news, for_wants, wants.log]
-            ready = _readable([*own, *guard.dhcp.listeners], within_s)
+            ready = _readable([*own, *guard.dhcp.listeners], min(within_s, LOOK_EVERY_S))
             for asked in ready.difference(own):
                 guard.dhcp.answer(asked)
             if for_wants in ready:
