@@ -72,12 +72,6 @@ A signed grant would mend only one direction. Each site now reads its maps every
 
 ## What stands in the way
 
-The targets are 1.5 times a plain launch's CPU, and twice its bytes. We are at about 3.4 and 3.5 times. [Late addresses](late-addresses.md) brought the p99 down to a plain launch's.
-
-| Next | Why |
-|---|---|
-| Take moved ports out of the plan, and move one in one exchange | A move takes 1.1 s. One launch in 22 moves its port, and that and its deletion are most of the remaining exchanges, deposits and directory traffic. |
-| Let sites read a plan's additions, and state nothing | An edit still makes each of a project's sites commit at the region. The plan must say since which version a statement is due. |
-| Answer an addition once it is deposited | It waits for the directory's confirmation too. This goes with showing only what the trustees have. |
-| Send hosts what has changed | Each still gets all its filters 3.5 times a launch. |
-| Answer the first ARP request when the way has come | The guest's own repeat takes a second, where a round trip would do. |
+All that this entry left has since been built: [cheaper moves](moved-ports.md), and [edits that sites only read, and filters by project](tools-cost.md), which says what is left now.
+An edit is [shown once the trustees have it](directory-at-the-trustees.md). The guard answers a guest's first ARP request 50 ms after the way has come, by when the far host should have the way back.
+That gain has not been timed with real guests.

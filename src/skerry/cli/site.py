@@ -31,6 +31,13 @@ def site() -> None:
 @click.option("--disk-ratio", type=float, help="How far its disk may.")
 @click.option("--confirm-resize-after-s", type=int, help="0, the default, leaves it to tenants.")
 @click.option("--network", metavar="CIDR", help="Guests' addresses. In use, it can only grow.")
+@click.option(
+    "--name-server",
+    "name_servers",
+    multiple=True,
+    metavar="ADDRESS",
+    help='For new guests. Repeat it, or give "" for none.',
+)
 # It lets sites reuse addresses. It is off because two servers then share one. Use it only for
 # networks that are never routed to each other (journal/bugs/overlapping-networks.md).
 @click.option("--allow-overlap", is_flag=True, help="Take a network that overlaps another site's.")
@@ -42,7 +49,10 @@ def settings(fleet_dir: Path, as_json: bool, name: str, allow_overlap: bool, **g
       skerry site settings oslo --cpu-ratio 4
     """
 
-    async def work(crew: Crew) -> dict[str, object]:
+    named = given["name_servers"]
+    given["name_servers"] = tuple(filter(None, named)) if named else None
+
+    async def work(crew: Crew) -> dict[str, Any]:
         admin, change = HostAdmin(crew.operator.homes), SettingsChange(**given)
         crew.site(name)
         if change.network is not None:
@@ -59,6 +69,7 @@ def settings(fleet_dir: Path, as_json: bool, name: str, allow_overlap: bool, **g
     if as_json:
         echo_json(values)
     else:
+        values["name_servers"] = " ".join(values["name_servers"])
         echo_table(("setting", "value"), values.items())
 
 

@@ -224,12 +224,15 @@ class AggregateChange(msgspec.Struct, frozen=True, kw_only=True):
     metadata: dict[str, str | None] = {}
 
 
-class SettingsChange(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class SettingsChange(
+    msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True
+):
     cpu_ratio: float | None = None
     ram_ratio: float | None = None
     disk_ratio: float | None = None
     confirm_resize_after_s: int | None = None
     network: str | None = None
+    name_servers: tuple[str, ...] | None = None
 
 
 class Finding(msgspec.Struct, frozen=True):

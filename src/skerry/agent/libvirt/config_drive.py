@@ -19,7 +19,8 @@ def config_drive(guest: Guest, blueprint: Blueprint, setup: Setup | None, has_ni
     setup = setup or Setup(None, None, None)
     nics = list(blueprint.ports if has_nic else ())
     if has_nic and guest.address and guest.mac:
-        nics.insert(0, NicSetup(guest.mac, guest.address, blueprint.network, blueprint.gateway))
+        network = blueprint.network, blueprint.gateway, None, blueprint.name_servers
+        nics.insert(0, NicSetup(guest.mac, guest.address, *network))
     files = {
         "meta_data.json": json.dumps(_meta_data(guest, blueprint, setup)).encode(),
         "network_data.json": json.dumps(_network_data(nics)).encode(),

@@ -119,9 +119,9 @@ def require_own(services: Services, item_id: str) -> None:
     of_site = (model.network_id(site), model.subnet_id(site)) if site else ()
     if item_id in (EXTERNAL_NETWORK, *of_site):
         raise Forbidden(
-            "That belongs to the fleet. Nothing was done. Only a site's range of addresses can "
-            "change, with `skerry site settings --network`. For name servers, routes or anything "
-            "else, use a network of your project's own."
+            "That belongs to the fleet. Nothing was done. An operator sets a site's addresses and "
+            "name servers with `skerry site settings`. For routes or anything else, use a network "
+            "of your project's own."
         )
 
 

@@ -12,6 +12,7 @@ from skerry.api.network.requests import New, labels_of, sent_fields
 from skerry.api.network.selection import Row, select, values_of
 from skerry.api.services import Services
 from skerry.compute.attachments.addresses import network as site_networks
+from skerry.compute.site.outlines import Described
 from skerry.mapper.ages import some_of
 from skerry.models.plans import Network, Subnet
 from skerry.net.topology import Group
@@ -71,7 +72,7 @@ async def _of_sites(
     named = {site.name for each in ids if (site := model.site_of_id(topology, each))}.union(names)
     if len(named) > MAX_SUBNETS_AT_ONCE:
         raise Invalid(f"Ask for at most {MAX_SUBNETS_AT_ONCE} subnets at once.")
-    network_of = services.compute.hosts.network
+    network_of = services.compute.hosts.described
     sites = [site for site in topology.sites() if site.name in named]
     return [_site_row(site, await network_of(site.name)) for site in sites]
 
@@ -140,15 +141,16 @@ def _row(project_id: str, subnet: Subnet) -> Row:
     }
 
 
-def _site_row(site: Group, network: site_networks.Network | None) -> Row:
+def _site_row(site: Group, network: Described | None) -> Row:
     """With no network, its addresses are not known."""
-    cidr, gateway = network or ("", None)
+    cidr, gateway, *name_servers = network or ("", "")
     subnet = Subnet(
         id=model.subnet_id(site),
         name=site.name,
         network_id=model.network_id(site),
         cidr=cidr,
-        gateway=gateway,
+        gateway=gateway or None,
+        name_servers=tuple(name_servers),
         pools=subnets.around(site_networks.usable(cidr), gateway) if network else (),
         has_dhcp=False,
     )

@@ -189,6 +189,8 @@ class Blueprint(msgspec.Struct, frozen=True, kw_only=True):
     snapshot_stem: str = ""
     # Its NICs beside that of `Guest.address`.
     ports: tuple[NicSetup, ...] = ()
+    # Of `network`.
+    name_servers: tuple[str, ...] = ()
 
 
 class Stock(msgspec.Struct, frozen=True):

@@ -6,7 +6,7 @@ from functools import partial
 
 from skerry.compute.attachments.addresses.network import OWN_NETWORK, Network, network_of, take_back
 from skerry.compute.site.settings import SERVERS, settings_of
-from skerry.mapper import Homes, Procedure, Transaction
+from skerry.mapper import Homes, Procedure, Transaction, replace
 from skerry.models.hosts import KnownNetwork
 from skerry.net.topology import Group
 from skerry.runtime.errors import SkerryError
@@ -52,5 +52,6 @@ def _settle(site: Group, known: KnownNetwork | None, tx: Transaction) -> None:
     settings = settings_of(tx, site.name)
     if known and known.changed_at > settings.network_at:
         take_back(tx, network_of(settings, site.number), Network(known.cidr, known.gateway))
+        settings = replace(settings, name_servers=known.name_servers)
         tx.put(settings, network=known.cidr, gateway=known.gateway, network_at=known.changed_at)
     OWN_NETWORK.note(tx, ())

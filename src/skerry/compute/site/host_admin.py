@@ -31,7 +31,7 @@ from skerry.compute.site.admin_calls import (
     known_site,
 )
 from skerry.compute.site.emptying import EmptyingOrder
-from skerry.compute.site.outlines import known_networks
+from skerry.compute.site.outlines import Described, known_networks
 from skerry.compute.steps.books import Books
 from skerry.directory import Caller
 from skerry.directory.copy import Copy
@@ -259,10 +259,14 @@ class HostAdmin:
         chosen = await self.settings(site)
         return network_of(chosen, self._homes.topology.group(site).number)
 
-    async def networks(self) -> dict[str, Network]:
+    async def described(self, site: str) -> Described:
+        chosen = await self.settings(site)
+        return *network_of(chosen, self._homes.topology.group(site).number), *chosen.name_servers
+
+    async def networks(self) -> dict[str, Described]:
         """This site's, and the others' as their regions last heard. Some may be missing."""
         here = self._homes.site
-        known, own = await asyncio.gather(known_networks(self._homes), self.network(here))
+        known, own = await asyncio.gather(known_networks(self._homes), self.described(here))
         return known | {here: own}
 
     async def configure(

@@ -53,14 +53,17 @@ class Outline(msgspec.Struct, frozen=True):
     # The network that the site is about to take.
     wanted: str | None = None
     network_at: int = 0
+    name_servers: tuple[str, ...] = ()
 
 
 # Returns the revisions that the region then holds.
 TELL: Procedure[Outline, dict[int, int]] = Procedure("outlines.tell", Outline, dict[int, int])
 # A restored region asks for it, with the revision of its restore.
 TELL_AGAIN: Procedure[int, None] = Procedure("outlines.tell_again", int, None)
-NETWORKS: Procedure[None, dict[str, Network]] = Procedure(
-    "outlines.networks", None, dict[str, Network]
+# Each site's network, its gateway, and then any name servers.
+Described = tuple[str, ...]
+NETWORKS: Procedure[None, dict[str, Described]] = Procedure(
+    "outlines.networks", None, dict[str, Described]
 )
 # Each site's network, and any that it wants. It lacks the sites that are unheard since a restore.
 HELD: Procedure[None, dict[str, list[str]]] = Procedure("outlines.held", None, dict[str, list[str]])
@@ -110,6 +113,7 @@ def _store(tx: Transaction, outline: Outline) -> dict[int, int]:
     told = KnownNetwork(
         site=site, cidr=cidr, gateway=gateway, wanted=outline.wanted, changed_at=outline.network_at
     )
+    told = replace(told, name_servers=outline.name_servers)
     if known and known.changed_at > told.changed_at:
         told = replace(known, revision=0)  # The site was restored, and has yet to ask for this.
     if known is None or known.revision <= tx.restored_at or replace(known, revision=0) != told:
@@ -126,8 +130,8 @@ def _store(tx: Transaction, outline: Outline) -> dict[int, int]:
     return held
 
 
-def _networks(reader: Reader, _: None) -> dict[str, Network]:
-    return {row.site: Network(row.cidr, row.gateway) for row in reader.query(KnownNetwork)}
+def _networks(reader: Reader, _: None) -> dict[str, Described]:
+    return {r.site: (r.cidr, r.gateway, *r.name_servers) for r in reader.query(KnownNetwork)}
 
 
 def _held(reader: Reader, _: None) -> dict[str, list[str]]:
@@ -198,7 +202,7 @@ class Outliner:
                 for each in aggregates
                 if held.get(each.id) == each.revision or (each.id, each.name) in self._heard
             }
-            if (told, held) == ((network, wanted), revisions):
+            if (told, held) == ((network, wanted, settings.name_servers), revisions):
                 try:
                     async with asyncio.timeout(REPEAT_S):
                         await self._changed.wait()
@@ -207,18 +211,20 @@ class Outliner:
                 continue
             lacking = (each for each in aggregates if held.get(each.id) != each.revision)
             some = list(until_full(lacking, lambda each: len(encode_record(each))))
-            outline = Outline(network, revisions, some, wanted, settings.network_at)
+            outline = Outline(
+                network, revisions, some, wanted, settings.network_at, settings.name_servers
+            )
             try:
                 held = await homes.write(site.region, TELL, outline)
             except SkerryError:
                 told = None
                 await backoff.pause()
             else:
-                told = network, wanted
+                told = network, wanted, settings.name_servers
                 backoff.reset()
 
 
-async def known_networks(homes: Homes) -> dict[str, Network]:
+async def known_networks(homes: Homes) -> dict[str, Described]:
     return await _as_heard(homes, NETWORKS, lambda default: default)
 
 

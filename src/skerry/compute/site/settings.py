@@ -11,15 +11,18 @@ from skerry.compute.attachments.pins import books as pins
 from skerry.compute.orders import SettingsChange
 from skerry.mapper import Lagging, Reader, Transaction, leap, replace
 from skerry.models.archives import ArchiveHold, runs_of
+from skerry.models.formats import V0_9, fleet_uses
 from skerry.models.hosts import Host, SiteSettings
 from skerry.models.servers import Server
 from skerry.net.topology import Group
+from skerry.networks.subnets import parse_address
 from skerry.recovery import Resource
 from skerry.runtime import Clock
 from skerry.runtime.errors import Conflict, Invalid, Unavailable
 
 MIN_RATIO = 0.1
 MAX_RATIO = 64.0
+MAX_NAME_SERVERS = 5
 MAX_CONFIRM_AFTER_S = 365 * 86_400
 # After a power cut or a restore, changes wait this long, in which an agent that runs reconnects.
 AGENTS_RETURN_MS = 5000
@@ -270,6 +273,14 @@ def _changed(before: SiteSettings, change: SettingsChange) -> SiteSettings:
     return after
 
 
+def _checked(reader: Reader, name_servers: tuple[str, ...]) -> tuple[str, ...]:
+    if not fleet_uses(reader, V0_9):
+        raise Conflict("A site has no name servers until the fleet's upgrade has ended.")
+    if len(name_servers) > MAX_NAME_SERVERS:
+        raise Invalid(f"A site has at most {MAX_NAME_SERVERS} name servers. Nothing was done.")
+    return tuple(dict.fromkeys(str(parse_address(each)) for each in name_servers))
+
+
 def configure(tx: Transaction, site: Group, change: SettingsChange) -> SiteSettings:
     before = settings_of(tx, site.name)
     after = _changed(before, change)
@@ -277,6 +288,10 @@ def configure(tx: Transaction, site: Group, change: SettingsChange) -> SiteSetti
         old = network_of(before, site.number)
         after = replace(
             after, gateway=change_network(tx, old, after.network), network_at=tx.revision
+        )
+    if after.name_servers != before.name_servers:
+        after = replace(
+            after, name_servers=_checked(tx, after.name_servers), network_at=tx.revision
         )
     if after.ratios != before.ratios:
         for host in tx.query(Host).all():

@@ -61,6 +61,7 @@ def release(tx: Transaction, server: Server) -> Server:
 
 def describe(reader: Reader, site: SiteFacts, server: Server, blueprint: Blueprint) -> Blueprint:
     network = network_of(site.settings, site.number)
+    blueprint = replace(blueprint, name_servers=site.settings.name_servers)
     return replace(blueprint, network=network.cidr, gateway=network.gateway)
 
 

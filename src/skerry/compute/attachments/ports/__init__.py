@@ -154,7 +154,8 @@ def release(tx: Transaction, server: Server) -> Server:
 def describe(reader: Reader, site: SiteFacts, server: Server, blueprint: Blueprint) -> Blueprint:
     def setup(port: Port) -> NicSetup:
         if port.is_on_site_network:
-            return NicSetup(port.mac, port.address, *network_of(site.settings, site.number))
+            own = NicSetup(port.mac, port.address, *network_of(site.settings, site.number))
+            return replace(own, name_servers=site.settings.name_servers)
         if (plan := shares.copy_of(reader, server.project_id)) is None:
             raise Unavailable("The site has yet to hear of the project's networks.")
         network, subnet = plan.find(Network, port.network_id), plan.find(Subnet, port.subnet_id)
