@@ -53,6 +53,9 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A directory change was confirmed after a restore had lost it](restore-during-a-directory-change.md)
 - [A disabled project was listed as enabled](disabled-project-listed-as-enabled.md)
 - [A down host's server showed its power](down-hosts-server-showed-its-power.md)
+- [A hub of one spent rights that it had paid away](lone-hub-spent-what-it-had-paid.md)
+- [A hub of one went on without writes that its parent had](hub-asked-too-few-for-its-log.md)
+- [A server that missed its hub's change of parent never came back](server-missed-the-far-voters-move.md)
 - [Slow commits showed a dead host's power past 20 s](slow-commits-showed-power.md)
 - [A drain ended well while unknown guests ran on its host](drain-passed-over-unknown-guests.md)
 - [A drain or an evacuation exited with 0 while servers were down or unmoved](drain-counts-unmoved-servers.md)

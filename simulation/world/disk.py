@@ -166,7 +166,8 @@ class SimulatedDisk:
             write = drive.write(name, offset, part)
 
         def finish() -> None:
-            drive.file(name)
+            if write is None or name not in drive.files:
+                raise FileNotFoundError(errno.ENOENT, "No such file or directory", name)
             if is_full:
                 raise _no_space(name)
             if drive.fails_syncs:
