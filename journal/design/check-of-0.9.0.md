@@ -1,7 +1,8 @@
 # Checking 0.9.0 from outside
 
-**Result.** No run lost an acknowledged write, made a twin, passed a quota, gave a false 403, lacked an audit entry, understated an age, or honoured ended access for 5 s at a connected site.
-The runs found two faults of service, both now fixed, and one that is open. One run failed for a known bug of the checker. A model that wrote none of the checked code ran them.
+**Result.** The check of [hubs, pulled ports, the door and WireGuard](#hubs-pulled-ports-the-door-and-wireguard) found three losses and an exceeded quota at hubs of one, all now fixed.
+In the earlier runs, none lost an acknowledged write, made a twin, passed a quota, gave a false 403, lacked an audit entry, understated an age, or honoured ended access for 5 s at a connected site.
+Those runs found two faults of service, both now fixed, and one that is open. One run failed for a known bug of the checker. A model that wrote none of the checked code ran them.
 
 - [An upgraded site heard no region of 0.8.0](../bugs/upgraded-site-heard-no-old-region.md). Fixed in `bd3bf616`.
 - When 39 of 40 hosts fell silent, the last one's guests waited 15.8 s, where the manual said 8 s. The gate tried dead spares six at a time. Fixed in `bdd9b0a4`.
@@ -64,3 +65,52 @@ Each host had its own agent. Guests were launched on one sound host, and the tab
 
 A new leader begins its 8 s anew, so waits add up. 0.8.0 booted in 0.1 s beside a frozen host (seed 656171082). In both releases, a fake host whose own disk is full boots nothing until its agent is started again.
 The row for frozen hosts at 2 and 8 comes from seeds 1071837855 and 114286813. Those two runs were stopped, as their script never woke the frozen agents.
+
+## Hubs, pulled ports, the door and WireGuard
+
+A model that wrote none of this code ran `skerry lab` with its own clients, which are not in the repository. The cores were shared, so only answers were judged.
+
+### Hubs
+
+The lab had five sites, `--large-sites 3 --hub-sizes 1,2 --seed 11`. Clients at a hub and at a large site launched, edited and deleted against one limit of 40 servers.
+Each acknowledged change was then read back, and the quota was filled to its first 403. There were 31 schedules of cuts, power cuts, lost and old disks, dead parents and restores.
+
+| Schedule, at a hub of one with no cut | Commit | What clients saw | Held at |
+|---|---|---|---|
+| It changes parent, and reboots on a disk from before that. | `026e62b4` | It caught up from its former parent. 19 launches were lost, and 17 deletes undone. It also lost writes with that parent dead. | `547fa7f9` |
+| It reboots on an old disk while its keeper's node is down for 30 s. | `026e62b4` | 15 launches were lost and 8 deletes undone, and the doctor never said so. | `547fa7f9` |
+| It loses its disk, is given back to a former parent, and is restored. | `026e62b4` | The restore took the stale copy with no warning. 14 launches were lost, and 20 deletes undone. | `547fa7f9` |
+| It pays rights while its parent is dead, and reboots on a disk from before that. | `30b4c8ff`, `edf96c6c` | The project had 56 or 66 servers, in 7 runs of 8. | `467cdd78`, in 4 of 4 |
+
+- A first try at the first schedule held, as it put back only `data/`. A node keeps its map's changes beside that directory, so roll back the whole machine.
+- In the one run that kept the quota, the hub noticed that it had gone back. One pass proves nothing there.
+- No schedule lost a write at a hub of two.
+- A hub of one still serves an old disk if it is cut, or its whole parent is down, as the guarantees say. With the parent down, 13 launches were lost at `547fa7f9`, though the hub knew that it had gone back.
+- The last fix has a cost. While the hub was alone, the other site got only 503 for 25 s with the whole quota free, and the message did not name the hub.
+- After `host accept-disk` of an old disk, guests whose deletion was acknowledged are strays, and hold quota until they are removed.
+
+### Pulled ports
+
+Six clients launched with ports at random sites, and deleted servers and ports in the middle of moves. They had a port each, or raced for four.
+
+| Commit | Seeds | Faults | Verdict |
+|---|---|---|---|
+| `026e62b4` | 1 to 6 | None; cuts; kills of sites and the region | Held, but for one 503 in 270 launches with no fault |
+| `30b4c8ff` | 7, 8 | None | **10 of 590 launches got 503,** each after a wait of 2 s for news of a move |
+| `30b4c8ff` | 11 | Four runs in which a hub's nodes lost their disks or went back | Held |
+| `905e9abd` | 7 to 10 | None; cuts; kills | Held, and with no fault none of 839 launches got 503 |
+
+No address was used twice, no port was lost, doubled or left bound, and each subnet then filled to exactly its 61 addresses.
+
+### The door
+
+At `30b4c8ff` and `edf96c6c`, with seed 11, bursts of 100 to 500 calls got no 429. One project then sent reads, lists, edits, launches, deletes or bad tokens on up to 4,000 connections, at the home or through another site.
+A neighbour at both sites got no 429 or 5xx, and its slowest call took 3.8 s. Each launch that got 202 made one server, and none that got 429 made any.
+The flood at a hub filled its one host, so only the neighbour's lists and refused launches were checked there.
+
+### WireGuard
+
+These ran at `026e62b4`, on guards in namespaces and with no real guests. A guard of 0.8.0 traded packets with new ones, and after its upgrade the WAN showed no tenant's bytes.
+Forged packets were dropped between hosts with keys, which `test_far_tunnels.py` checks for strangers only between hosts without.
+
+**Open at that commit:** if the guard's routing rule or route is deleted, or its link is set down, far traffic stops until the guard restarts. Nothing leaks. The guard looks only at whether the link exists.
