@@ -13,9 +13,9 @@ def report_nothing_found_at_a_site_that_kept_no_rows(merge, *arguments):
     return replace(merge(*arguments), is_blind=False)
 
 
-@plant("listing.polling.polls.News.__missing__", "a poller misses nothing")
-def go_by_stamps_alone(_floor_at, _news, _site):
-    return b"\xff" * 8
+@plant("listing.polling.polls.Poll._arrival_of", "a poller misses nothing")
+def go_by_stamps_alone(*_):
+    return -1e18
 
 
 @plant("listing.deletions.record", "a poller misses nothing")

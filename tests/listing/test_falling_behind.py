@@ -10,7 +10,7 @@ from skerry.listing.copies import shelf
 from skerry.listing.copies.index import Index
 from skerry.listing.copies.site_copy import Update
 from skerry.listing.indexing.region import RegionListing
-from skerry.listing.polling.polls import NOTHING_NEW, Debt, News, Poll
+from skerry.listing.polling.polls import Debt, News, Poll, Ranking
 from tests.listing.test_changes import Poller
 
 
@@ -95,7 +95,27 @@ def test_a_poll_decodes_only_new_rows_and_misses_none_as_blocks_split_and_join(
                 shelved.put(position, rows.pack(make_server(updated_at=now)))
                 stamps[position] = now
         decoded.clear()
-        news = News(now - 5000, lambda _: NOTHING_NEW, (now, now))
+        news = News(now - 5000, Ranking(lambda _: 0, (now, now), 60_000))
         listed = {p for block in shelved.blocks_from(None, False) for p in news.among(block)}
         assert listed == {position for position, at in stamps.items() if at >= now - 5000}
         assert len(decoded) <= 3 or now == 1000
+
+
+def test_a_poll_that_is_behind_another_reads_no_row_again(make_server, monkeypatch):
+    now, decoded, stamps_of = 0.0, [], rows.stamps_of
+    index, held = Index(SimpleNamespace(monotonic=lambda: now)), ()
+    for now in map(float, range(100)):
+        made = [make_server(updated_at=0) for _ in range(10)]
+        held += (new := tuple(map(rows.pack, made)))
+        update = Update(1, made[-1].revision, rows.digest_of(held), now, new, forgotten=0)
+        assert index.apply(update).name == "APPLIED"
+    blocks = list(index.shelves[b"p"].blocks_from(None, False))
+    monkeypatch.setattr(rows, "stamps_of", lambda some: decoded.extend(some) or stamps_of(some))
+
+    def poll(since):
+        news = Poll(index, now, Debt(since, {}), ()).news(int(since) * 1000)
+        return sum(len(news.among(block)) for block in blocks)
+
+    assert [poll(since) for since in (95, 60, 90, 40)] == [50, 400, 100, 600]
+    assert len(decoded) == 1000
+    assert poll(10) == 900

@@ -28,6 +28,8 @@ MAX_SEARCH_S = 4.0
 TURN_S = 0.005
 # They take turns, but each is told of every change in its project.
 MAX_LONG_SEARCHES_PER_PROJECT = 16
+# A poll passes over so many calm blocks in one step.
+CALM_RUN = 32
 # No id has room for this number.
 NO_SITE = 0x4000
 
@@ -160,8 +162,15 @@ def _search(
 
     views.shelves.watch(query.project, note_change)
     try:
-        for block in shelf.blocks_from(after, query.descending):
-            positions = news.among(block) if news else None
+        for number, block in enumerate(shelf.blocks_from(after, query.descending), 1):
+            was_read, positions = block.stirred, news.among(block) if news else None
+            if (
+                was_read is block.stirred is not None
+                and news
+                and not positions
+                and number % CALM_RUN
+            ):
+                continue
             if positions and filters.is_empty:
                 for row in block.rows_past(after, query.descending, positions):
                     if row[SITE] != unwanted and (server_id := row[:ID_BYTES]) not in originals:

@@ -23,27 +23,39 @@ T = TypeVar("T")
 Watcher = Callable[[bytes, Row | None, Row | None], None]
 
 
+class Stirred:
+    """What polls have learned of a block: each row's rank, by its arrival, and its stamp."""
+
+    __slots__ = ("first", "last", "rows", "sites", "unread")
+
+    def __init__(self, first: tuple[float, int], unread: Iterable[bytes]) -> None:
+        # `rows` has every row that reaches either of these, by position, but for the unread.
+        self.first, self.unread = first, set(unread)
+        self.rows: dict[bytes, tuple[float, int]] = {}
+        # No row passes either of these, or is of a site whose bit is not set.
+        self.last, self.sites = (-math.inf, 0), 0
+
+
 class Block:
-    __slots__ = ("_known", "calm_since", "positions", "rows", "stirred")
+    __slots__ = ("_known", "positions", "rows", "stirred")
 
     def __init__(self, rows: dict[bytes, Row]) -> None:
         self.rows = rows
         self.positions: tuple[bytes, ...] | None = None
         self._known: dict[object, Any] | None = None
-        # Once it has been polled: the only positions that a poll from then or later need look at.
-        self.calm_since: tuple[float, int] = math.inf, 0
-        # Each has its row's stamp, or None until a poll has read that.
-        self.stirred: dict[bytes, int | None] | None = None
+        self.stirred: Stirred | None = None
 
     @classmethod
     def made_from(cls, rows: dict[bytes, Row], *sources: "Block") -> "Block":
         """What polls had learned of the rows holds here too."""
-        block = cls(rows)
-        if all(each.stirred is not None for each in sources):
-            ranks, stamps = zip(*(each.calm_since for each in sources), strict=True)
-            stirred = (item for each in sources for item in (each.stirred or {}).items())
-            block.calm_since = max(ranks), max(stamps)
-            block.stirred = {position: stamp for position, stamp in stirred if position in rows}
+        block, known = cls(rows), [each.stirred for each in sources if each.stirred]
+        if len(known) == len(sources):
+            unread = (position for each in known for position in each.unread if position in rows)
+            block.stirred = stirred = Stirred(latest(each.first for each in known), unread)
+            stirred.rows = {p: at for each in known for p, at in each.rows.items() if p in rows}
+            stirred.last = latest(each.last for each in known)
+            for each in known:
+                stirred.sites |= each.sites
         return block
 
     def sorted_positions(self) -> tuple[bytes, ...]:
@@ -89,6 +101,11 @@ class Block:
         return map(self.rows.__getitem__, reversed(positions) if descending else positions)
 
 
+def latest(times: Iterable[tuple[float, int]]) -> tuple[float, int]:
+    ranks, stamps = zip(*times, strict=True)
+    return max(ranks), max(stamps)
+
+
 def _sites_in_order(held: list[Row]) -> Sequence[int]:
     return array("H", map(site_of, held))
 
@@ -115,8 +132,8 @@ class Shelf:
         block = self._blocks[at]
         block.rows[position] = row
         block.positions = block._known = self.known = None
-        if block.stirred is not None:
-            block.stirred[position] = None
+        if block.stirred:
+            block.stirred.unread.add(position)
         if len(block.rows) > MAX_BLOCK_ROWS:
             self._split(at)
 
@@ -126,8 +143,9 @@ class Shelf:
         block = self._blocks[at]
         block.rows.pop(position, None)
         block.positions = block._known = self.known = None
-        if block.stirred:
-            block.stirred.pop(position, None)
+        if stirred := block.stirred:
+            stirred.rows.pop(position, None)
+            stirred.unread.discard(position)
         if len(self._blocks) == 1:
             return not block.rows
         if len(block.rows) > MAX_BLOCK_ROWS // 2:

@@ -24,6 +24,7 @@ from skerry.listing.polling.arrivals import FROM_THE_START, Floors
 from skerry.listing.query import ListQuery
 from skerry.mapper import Homes
 from skerry.mapper.homes import StoredChange
+from skerry.mapper.large_tables import resumable
 from skerry.models.deletions import Deletion
 from skerry.models.hosts import Host
 from skerry.models.servers import Server, Shape
@@ -101,7 +102,7 @@ class Mirror:
         """Of the rows as they were last caught up. A poll needs its floors."""
         query, news = sought.query, None
         if floors and query.updated_at__gte is not None:
-            news = polls.News(query.updated_at__gte, lambda _: floors, floors)
+            news = polls.News.by_revision(query.updated_at__gte, floors)
         found = await self._searcher.find(sought, news)
         site, copy = self._homes.site, self.copy
         why = (
@@ -113,10 +114,11 @@ class Mirror:
             raise Invalid(why)
         return found
 
-    def read_hosts(self) -> tuple[dict[str, str], Shape | None]:
+    async def read_hosts(self) -> tuple[dict[str, str], Shape | None]:
         """The status of each that is not up, and what is free on the one with most free cores."""
         statuses, most, emptiest = {}, 0, None
-        for host in self._homes.local.query(Host):
+        hosts = resumable(self._homes.local.query(Host))
+        for host in await self._homes.runtime.long_work.collect("hosts", hosts):
             if (status := host.status) != "UP":
                 statuses[host.name] = status
             elif (cores := host.capacity.vcpus - host.used.vcpus) > most:

@@ -192,15 +192,13 @@ class SiteListing:
         asked_at = self._clock.monotonic()
         ask = partial(self._indexes.ask_any, SUMMARIES, caller.token)
         known = _summed(await asyncio.gather(*map(ask, self._topology.index_parts())))
-        is_fresh = await self._mirror.refresh()
+        is_fresh, (hosts, _) = await self._mirror.refresh(), await self._mirror.read_hosts()
         elapsed_ms = at_most_ms(self._clock.monotonic() - asked_at)
         summaries = []
         for site in self._topology.sites():
             summary = known.get(site.name) or SiteSummary(site.name, None, 0)
             if site.number == self._number and is_fresh:
-                summary = SiteSummary(
-                    site.name, 0, len(self._mirror.copy.rows), self._mirror.read_hosts()[0]
-                )
+                summary = SiteSummary(site.name, 0, len(self._mirror.copy.rows), hosts)
             elif summary.age_ms is not None:
                 summary = replace(summary, age_ms=summary.age_ms + elapsed_ms)
             summaries.append(summary)

@@ -9,20 +9,20 @@ which sites any poll may have left out since then, and from which revision (see 
 """
 
 import math
-from collections.abc import Callable, Collection, Container
+from collections.abc import Callable, Collection, Container, Mapping
 from functools import cached_property
 from typing import NamedTuple
 
 from skerry.listing import rows
 from skerry.listing.copies.index import Index
-from skerry.listing.copies.shelf import EVERY_PROJECT, Block
+from skerry.listing.copies.shelf import EVERY_PROJECT, Block, Stirred, latest
 from skerry.listing.copies.site_copy import SiteCopy
 from skerry.listing.polling.arrivals import FROM_THE_START, Floors, Revisions
 from skerry.listing.protocol import Retirements
 from skerry.runtime import Clock
 
-# A block forgets what polls listed only now and then, as its next may be from a little earlier.
-SETTLE_MS = 10_000
+# A block remembers the changes of so long before a poll's time, as other polls may be behind.
+MARGIN_MS, MARGIN_REVISIONS = 60_000, 10_000
 # For so long after a doubt arose, a poll that a silent node might yet save gets 503, and not 400.
 DOUBT_S = 120.0
 # For a time that is still to come.
@@ -42,69 +42,81 @@ class Debt(NamedTuple):
     left_out: Revisions | None
 
 
-class News(dict[bytes, bytes]):
-    """Which rows a poll lists. By a row's site, the revision that it must be after."""
+class Ranking(NamedTuple):
+    """A poll lists the rows whose ranks reach the first, or for the deleted the second."""
+
+    of: Callable[[rows.Row], float]
+    first: tuple[float, float]
+    # How far the ranks rise in MARGIN_MS.
+    margin: float
+
+
+class News:
+    """Which rows a poll lists: by their rank, by their stamp, or as their site is owed."""
 
     def __init__(
         self,
         stamp_ms: int,
-        floors_of: Callable[[int], tuple[int, int]],
-        rank: tuple[float, float] | None,
-        owed: Collection[int] = (),
+        ranking: Ranking,
+        owed: Mapping[int, Floors] = {},
         is_of_deleted: bool = False,
     ) -> None:
-        """A poll of a higher `rank` has no lower floors, for the living and for the deleted.
-
-        That leaves out the `owed` sites, where it makes up for an earlier poll.
-        """
-        self._stamp_ms, self._floors_of, self._rank = stamp_ms, floors_of, rank
+        self._stamp_ms, self._ranking, self._rank = stamp_ms, ranking, ranking.first[is_of_deleted]
         self._owed, self._side = owed, int(is_of_deleted)
+        self._owed_sites = sum(1 << site for site in owed)
 
-    def __bool__(self) -> bool:
-        return True
-
-    def __missing__(self, site: bytes) -> bytes:
-        floor = self._floors_of(int.from_bytes(site) & 0x7FFF)[self._side]
-        self[site] = b"" if floor == FROM_THE_START else floor.to_bytes(8)
-        return self[site]
+    @classmethod
+    def by_revision(cls, stamp_ms: int, floors: Floors) -> "News":
+        first = floors.living + 1, floors.deleted + 1
+        return cls(stamp_ms, Ranking(_revision_of, first, MARGIN_REVISIONS))
 
     @cached_property
     def of_deleted(self) -> "News":
-        return News(self._stamp_ms, self._floors_of, self._rank, self._owed, is_of_deleted=True)
+        return News(self._stamp_ms, self._ranking, self._owed, is_of_deleted=True)
 
     def has(self, row: rows.Row) -> bool:
-        is_late = row[rows.REVISION] > self[row[rows.SITE]]
+        is_late = self._ranking.of(row) >= self._rank or self._is_owed(row)
         return is_late or rows.stamps_of([row])[0] >= self._stamp_ms
 
-    def among(self, block: Block) -> dict[bytes, int | None]:
-        """By position, with stamps. It reads only what a poll listed, the newer and the owed."""
-        rank, (calm_rank, calm_ms) = self._rank and self._rank[self._side], block.calm_since
-        held, stirred, stamp_ms = block.rows, block.stirred, self._stamp_ms
-        if rank is None or rank < calm_rank or stamp_ms < calm_ms:
-            stirred = None
-        if (is_calm := stirred is not None) and not (stirred or self._owed):
-            return {}
-        stamps = dict.fromkeys(held) if stirred is None else stirred
-        if None in stamps.values() and (is_calm or block.summary(_last_stamp) >= stamp_ms):
-            unread = [position for position, stamp in stamps.items() if stamp is None]
-            stamps.update(zip(unread, rows.stamps_of([held[p] for p in unread]), strict=True))
-        if is_calm and self._owed:
-            stamps = dict.fromkeys(block.positions_of(self._owed)) | stamps
-        found = {
-            position: stamp
-            for position, stamp in stamps.items()
-            if (stamp is not None and stamp >= stamp_ms)
-            or (row := held[position])[rows.REVISION] > self[row[rows.SITE]]
-        }
-        # Unless that spares some row, older polls may as well go on using what is there.
-        is_due = stamp_ms > calm_ms + SETTLE_MS and not found.keys() >= (stirred or {}).keys()
-        if rank is not None and (is_due or not is_calm):
-            block.calm_since, block.stirred = (rank, stamp_ms), found.copy()
+    def _is_owed(self, row: rows.Row) -> bool:
+        floors = self._owed.get(rows.site_of(row))
+        return floors is not None and _revision_of(row) > floors[self._side]
+
+    def among(self, block: Block) -> Collection[bytes]:
+        """Their positions. It reads each row once, and passes over a calm block at a glance."""
+        rank, stamp_ms, stirred = self._rank, self._stamp_ms, block.stirred
+        if rank == -math.inf:
+            return block.rows.keys()
+        if not stirred or rank < stirred.first[0] or stamp_ms < stirred.first[1]:
+            stirred = block.stirred = Stirred(self._first(), block.rows)
+        if stirred.unread:
+            self._read(block, stirred)
+        found: Collection[bytes] = ()
+        if stirred.last[0] >= rank or stirred.last[1] >= stamp_ms:
+            found = [p for p, (r, s) in stirred.rows.items() if r >= rank or s >= stamp_ms]
+        if stirred.sites & self._owed_sites:
+            held = block.rows
+            return {*found, *(p for p in block.positions_of(self._owed) if self._is_owed(held[p]))}
         return found
 
+    def _first(self) -> tuple[float, int]:
+        return self._rank - self._ranking.margin, self._stamp_ms - MARGIN_MS
 
-def _last_stamp(held: list[rows.Row]) -> int:
-    return max(rows.stamps_of(held), default=0)
+    def _read(self, block: Block, stirred: Stirred) -> None:
+        positions, stirred.unread = list(stirred.unread), set()
+        held = [block.rows[position] for position in positions]
+        times = list(zip(map(self._ranking.of, held), rows.stamps_of(held), strict=True))
+        stirred.last = latest([stirred.last, *times])
+        stirred.sites |= sum(1 << site for site in rows.sites_of(held))
+        stirred.rows.update(zip(positions, times, strict=True))
+        if len(held) == len(block.rows) or self._stamp_ms > stirred.first[1] + 2 * MARGIN_MS:
+            rank, stamp_ms = stirred.first = latest([stirred.first, self._first()])
+            kept = stirred.rows.items()
+            stirred.rows = {p: at for p, at in kept if at[0] >= rank or at[1] >= stamp_ms}
+
+
+def _revision_of(row: rows.Row) -> int:
+    return int.from_bytes(row[rows.REVISION])
 
 
 def last_loss(copy: SiteCopy, project: bytes) -> int:
@@ -150,9 +162,14 @@ class Poll:
 
     def news(self, stamp_ms: int) -> News:
         since, left_out = self.debt
-        if left_out is None or since <= self._index.stirred_at or self._is_future:
-            return News(stamp_ms, self.floors, None)
-        return News(stamp_ms, self.floors, (since, since), left_out.keys() & self._index.copies)
+        if left_out is None and not self._is_future:
+            since = -math.inf
+        owed = {n: self.floors(n) for n in (left_out or {}).keys() & self._index.copies}
+        return News(stamp_ms, Ranking(self._arrival_of, (since, since), MARGIN_MS / 1000), owed)
+
+    def _arrival_of(self, row: rows.Row) -> float:
+        copy = self._index.copies.get(rows.site_of(row))
+        return copy.arrivals.time_of(_revision_of(row)) if copy else math.inf
 
     def losses(self, project: bytes, sites: dict[int, str]) -> Revisions:
         """The sites of which some deletion may be missing, each with the latest such."""

@@ -65,13 +65,13 @@ class Feed:
                 is_fresh = await self._mirror.refresh(since=-math.inf)
             now, self._changes = self._clock.monotonic(), copy.revision - revision
             revision = copy.revision
+            self._publisher.publish([copy] if is_fresh and not self._lacks_servers() else [], part)
             is_due = now > self._hosts_read_at + READ_HOSTS_EVERY_S
             if self._lacks_servers():
-                self._hosts_read_at = -math.inf  # Its next push must have its hosts as they are.
+                self._hosts_read_at = -math.inf
             elif is_due and copy.revision != self._hosts_revision:
-                copy.hosts, copy.room = self._mirror.read_hosts()
                 self._hosts_read_at, self._hosts_revision = now, copy.revision
-            self._publisher.publish([copy] if is_fresh and not self._lacks_servers() else [], part)
+                copy.hosts, copy.room = await self._mirror.read_hosts()
             await self._keep_up(rounds.until_next(self._beat_at[part], self._clock.monotonic()))
         del self._beat_at[part]
 
