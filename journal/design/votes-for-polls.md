@@ -43,6 +43,8 @@ The marks had the same gap for sites.
 
 - **Every change of the voters left a gap.** A voter vouched for no time before an asker last named the old electorate, even to the asker that had seen it out. Polls were then long, or got 400, and lost nothing. The model checks only safety.
   An asker now names the electorates that it has consulted to their end.
+- **The first poll after five quiet minutes waited for the voters,** which `tests/waits` forbids. Asking every 0.8 s would have made an idle fleet dearer. Each push between index nodes now says for how long its sender has asked for no votes.
+  A node that hears that from all the others needs no voters. This rule is not in the model.
 - **An index node crashed after a gap,** in one simulator seed. It counted the votes of the gap's last moment, for which too few voters could vouch. The next step counts that moment anyway.
 - **A slow node still made polls long.** The nine voters with no index voted for whatever it asked, and a reader that had heard just 14 voters could not rule its wish out. In a large fleet they now wait for a second index node to ask the same.
 

@@ -232,3 +232,21 @@ def test_a_gap_is_passed_though_the_voters_vouch_from_different_times(make_fleet
     }
     node.call(known._learn_onward)
     assert known._since == known._until > begun
+
+
+def test_an_idle_node_trusts_no_calm_that_a_peer_has_ended(make_fleet):
+    fleet = make_fleet(sites=6, regions=2, replicas=1)
+    fleet.world.run_for(45)
+    node, peer = fleet["region-01/node-1"], fleet["region-02/node-1"]
+    known, asking = (each.program.listing.collection.omissions for each in (node, peer))
+
+    def left_out():
+        now = node.runtime.clock.monotonic()
+        return node.run(known.since(now - 5, now)), node.runtime.clock.monotonic() - now
+
+    assert left_out() == ({}, 0)
+    known._polled_at = -math.inf
+    fleet.world.run_for(5)
+    asking.tend = lambda _, tend=asking.tend: tend({6: 0})
+    fleet.world.run_for(3)
+    assert peer.call(asking.permitted, {6: 0}) == left_out()[0] == {6: 0}

@@ -6,6 +6,7 @@ from functools import lru_cache
 from hashlib import sha224
 from itertools import repeat
 from operator import attrgetter, itemgetter
+from typing import NamedTuple
 
 import msgspec
 import zstandard
@@ -76,6 +77,15 @@ class Subscribed(msgspec.Struct, array_like=True):
     sure_of: list[int] | None = None
 
 
+class Calm(NamedTuple):
+    """An index node has asked for no votes lately, so its polls name no site for now."""
+
+    # Of the index nodes in its map.
+    digest: int
+    for_s: float
+    clock: float
+
+
 class Push(msgspec.Struct, array_like=True):
     run: int
     updates: bytes
@@ -83,6 +93,7 @@ class Push(msgspec.Struct, array_like=True):
     marks: dict[str, int] | None = None
     marks_as_of: dict[int, float | None] = {}
     quiet: list[Quiet] = []
+    calm: Calm | None = None
 
 
 class Pull(msgspec.Struct, array_like=True):

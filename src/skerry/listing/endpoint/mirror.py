@@ -24,13 +24,12 @@ from skerry.listing.polling.arrivals import FROM_THE_START, Floors
 from skerry.listing.query import ListQuery
 from skerry.mapper import Homes
 from skerry.mapper.homes import StoredChange
-from skerry.mapper.large_tables import resumable
 from skerry.models.deletions import Deletion
 from skerry.models.hosts import Host
 from skerry.models.servers import Server, Shape
 from skerry.runtime.errors import Invalid, Unavailable
 
-LOAD_ROWS_PER_TURN = 200
+LOAD_ROWS_PER_TURN, HOSTS_PER_TURN = 200, 64
 # Long enough for an election on machines that are short of CPU. A replica that has been without a
 # leader for longer refuses at once.
 SYNC_TIMEOUT_S = 4.0
@@ -116,14 +115,17 @@ class Mirror:
 
     async def read_hosts(self) -> tuple[dict[str, str], Shape | None]:
         """The status of each that is not up, and what is free on the one with most free cores."""
-        statuses, most, emptiest = {}, 0, None
-        hosts = resumable(self._homes.local.query(Host))
-        for host in await self._homes.runtime.long_work.collect("hosts", hosts):
-            if (status := host.status) != "UP":
-                statuses[host.name] = status
-            elif (cores := host.capacity.vcpus - host.used.vcpus) > most:
-                most, emptiest = cores, host
-        return statuses, emptiest.free if emptiest else None
+        statuses, most, emptiest, cursor = {}, 0, None, None
+        while True:
+            hosts, cursor = self._homes.local.query(Host).page(HOSTS_PER_TURN, cursor)
+            for host in hosts:
+                if (status := host.status) != "UP":
+                    statuses[host.name] = status
+                elif (cores := host.capacity.vcpus - host.used.vcpus) > most:
+                    most, emptiest = cores, host
+            if cursor is None:
+                return statuses, emptiest.free if emptiest else None
+            await asyncio.sleep(0)
 
     async def catch_up(self, project_id: str | None = None) -> None:
         """Make it hold what this replica has applied, which may be stale."""

@@ -10,6 +10,7 @@ import math
 from contextlib import suppress
 from itertools import chain
 from typing import NamedTuple
+from zlib import crc32
 
 from skerry.listing.copies.index import Index
 from skerry.listing.copies.shelf import EVERY_PROJECT
@@ -27,6 +28,7 @@ from skerry.listing.protocol import (
     CONFIRM,
     PUSH,
     SUBSCRIBE,
+    Calm,
     Codec,
     Push,
     Retirements,
@@ -76,6 +78,7 @@ class Collection:
         self.lateness, self.polls = self._intake.lateness, self._intake.polls
         self.time, self.omissions = self._intake.time, Omissions(rpc, voter)
         voter.denies, self.marks = self._knows_better, Marks(homes)
+        self._publisher.calm, self.omissions.calm_of_peers = self._calm, self._calm_of_peers
         self.tenancies = Tenancies(self._intake, disk)
         self._second_opinions = SecondOpinions(self._intake)
         self.is_ready = False
@@ -122,6 +125,8 @@ class Collection:
             for peer in index_members(region)
             if peer != name
         }
+        names = chain.from_iterable(map(index_members, topology.index_regions()))
+        self._digest = crc32(" ".join(names).encode())
         lateness.compared_at = {n: lateness.compared_at.get(n, -math.inf) for n in self._peers}
         counts = (len(index_members(region)) for region in topology.regions())
         self._places, self._turns = {}, math.lcm(*filter(None, counts))
@@ -290,6 +295,15 @@ class Collection:
         self.omissions.tend(lacking)
         if lacking and self.omissions.is_mixed() and (span := self.time.now()):
             self.marks.tend(span.latest)
+
+    def _calm(self) -> Calm:
+        now = self._clock.monotonic()
+        return Calm(self._digest, now - self.omissions.calm_from, now)
+
+    def _calm_of_peers(self) -> list[tuple[float, float]]:
+        if self._map_changed or self._index.part is not None:
+            return [(math.inf, -math.inf)]
+        return [peer.calm_between(self._digest) for peer in self._peers.values()]
 
     def _knows_better(self, lacking: Revisions) -> list[int]:
         """The sites that another node lacks, and should get from here."""

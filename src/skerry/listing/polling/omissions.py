@@ -9,6 +9,8 @@ that is slow or cut off gets no majority, and so costs the others nothing.
 A vote counts only once it is `NOTICE_S` old. So a voter's word holds for that long after it was
 asked, and a poll need not wait for it. `verification/polls` checks these rules.
 
+While no index node asks for votes, and each hears that from all the others, voters are not needed.
+
 When the fleet map changes the voters, both rules need most of the old ones too, until most of those
 have the new map. All times are on this process's monotonic clock.
 """
@@ -16,7 +18,7 @@ have the new map. All times are on this process's monotonic clock.
 import asyncio
 import math
 from collections import defaultdict, deque
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from functools import reduce
 from itertools import pairwise
@@ -83,6 +85,9 @@ class Omissions:
         # That is whole between these two moments.
         self._since, self._until = math.inf, -math.inf
         self._began_at = self._now()
+        # No votes that this process has asked for count after this.
+        self.calm_from = self._now()
+        self.calm_of_peers: Callable[[], list[tuple[float, float]]] = list
         # Each voter's latest, and its first since `_since` was set, which reaches furthest back.
         self._reports: dict[str, _Report] = {}
         self._histories: dict[str, _Report] = {}
@@ -124,6 +129,8 @@ class Omissions:
     async def since(self, time: float, arrived_at: float) -> Revisions | None:
         """What polls have left out from that time on. None if that may be anything."""
         self._polled_at = arrived_at
+        if self._until < arrived_at:
+            self._learn_from_calm()
         while self._until < arrived_at or (time < self._since and self._may_learn_more()):
             self._learn()
             if self._since <= time and arrived_at <= self._until:
@@ -184,6 +191,8 @@ class Omissions:
 
     def _canvass(self) -> None:
         self._asked_at, is_mixed = self._now(), self.is_mixed()
+        if self._lacking:
+            self.calm_from = self._asked_at + LAPSE_S
         names = [name for electorate in self._electorates for name in electorate.names]
         names += () if self._voter.is_upgraded() else self._index_nodes()
         digests = [electorate.digest for electorate in self._electorates]
@@ -253,6 +262,11 @@ class Omissions:
         if self._has_new_history and self._since < math.inf:
             self._has_new_history = False
             self._learn_backward()
+
+    def _learn_from_calm(self) -> None:
+        firsts, lasts = zip((self.calm_from, self._now()), *self.calm_of_peers(), strict=True)
+        if max(firsts) <= self._until and len(self._electorates) == 1:
+            self._until = max(self._until, min(lasts) + NOTICE_S)
 
     def _learn_onward(self) -> None:
         joining = {name: r for name, r in self._reports.items() if r.first <= self._until}

@@ -22,6 +22,7 @@ from skerry.listing.protocol import (
     CONFIRM,
     PULL,
     PUSH,
+    Calm,
     Codec,
     Part,
     Pull,
@@ -79,6 +80,7 @@ class Publisher:
         self._published: defaultdict[IndexPart, dict[int, int]] = defaultdict(dict)
         self._summaries: dict[int, object] = {}
         self._pushes = 0
+        self.calm: Callable[[], Calm | None] = lambda: None
         self._transfers = Transfers(rpc, index, codec, self.run)
         # Any node of a region may try a pull from an index: see `second_opinions.py`.
         allow = regions if rpc.identity.role == "region" else index_nodes(rpc.topology)
@@ -149,7 +151,8 @@ class Publisher:
                 quiet.digests.append(copy.digest)
             else:
                 changed[copy], self._summaries[copy.number] = revision, summary
-        return replace(self._pack(changed, part, is_rounded=True), quiet=list(groups.values()))
+        push = self._pack(changed, part, is_rounded=True)
+        return replace(push, quiet=list(groups.values()), calm=self.calm())
 
     def _pack(
         self, revisions: dict[SiteCopy, int], part: IndexPart, is_rounded: bool = False

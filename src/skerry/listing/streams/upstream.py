@@ -22,10 +22,21 @@ from skerry.listing.indexing.lateness import LAGGING_S, Lateness, Reached
 from skerry.listing.parts import part_of_row
 from skerry.listing.polling.consensus import Consensus
 from skerry.listing.polling.polls import Polls
-from skerry.listing.protocol import PULL, SUBSCRIBE, Codec, Part, Pull, Push, Subscribe, Subscribed
+from skerry.listing.protocol import (
+    PULL,
+    SUBSCRIBE,
+    Calm,
+    Codec,
+    Part,
+    Pull,
+    Push,
+    Subscribe,
+    Subscribed,
+)
 from skerry.listing.rounds import BOUND_S, LEASE_S, MARGIN_S, ROUND_S, SILENT_S
 from skerry.listing.streams.publisher import Publisher
 from skerry.listing.streams.transfers import MAX_OTHERS
+from skerry.mapper.ages import MAX_DRIFT
 from skerry.net.rpc import Rpc
 from skerry.runtime.errors import Invalid, SkerryError, Unavailable
 
@@ -92,6 +103,7 @@ class Upstream:
         self._requests, self._is_subscribing = 0, False
         self._gaps: dict[Key, Mark] = {}
         self._turns = [asyncio.Semaphore(MAX_PULLS_PER_PUBLISHER) for _ in range(2)]
+        self._calm: tuple[Calm | None, float] = None, 0.0
         # When a pull last began or got a part.
         self.pulled_at = -math.inf
         # Of sites, and of late projects, which must not keep those waiting.
@@ -103,6 +115,14 @@ class Upstream:
     def is_being_introduced(self) -> bool:
         """Whether the first request is under way. Silence during a later one is no excuse."""
         return self._is_subscribing and self._requests == 1
+
+    def calm_between(self, digest: int) -> tuple[float, float]:
+        """No votes of its asking count from the first of these, nor were asked by the second."""
+        calm, heard_at = self._calm
+        if not (calm and self._clock and calm.digest == digest):
+            return math.inf, -math.inf
+        first = heard_at - calm.for_s + abs(calm.for_s) * MAX_DRIFT
+        return first, min(self._clock.no_later_than(calm.clock), heard_at)
 
     def tend(self, now: float) -> None:
         if (now >= self._renew_at or self._must_compare) and not self._is_subscribing:
@@ -135,6 +155,7 @@ class Upstream:
         assert self._clock is not None
         index, pushed_at = self._intake.index, self.pushed_at
         pushed_at |= {update.site: now for update in updates if now - update.as_of < BOUND_S}
+        self._calm = push.calm, now
         others = index.advance(updates)
         if self._only_site is not None and updates and not others:
             self._intake.collect(self._only_site)
@@ -168,7 +189,7 @@ class Upstream:
                 self._clock.refine(asked_at, reply.clock, self._now())
             else:
                 self._clock = PeerClock(reply.run, asked_at, reply.clock)
-                self.introduced_at = self._now()
+                self.introduced_at, self._calm = self._now(), (None, 0.0)
             self.is_busy = reply.is_busy
             self.answered_at = asked_at
             self._take_reply(request, reply, asked_at, is_whole)
