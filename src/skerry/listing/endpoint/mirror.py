@@ -29,7 +29,8 @@ from skerry.models.hosts import Host
 from skerry.models.servers import Server, Shape
 from skerry.runtime.errors import Invalid, Unavailable
 
-LOAD_ROWS_PER_TURN, HOSTS_PER_TURN = 200, 64
+LOAD_ROWS_PER_TURN = 200
+HOSTS_PER_TURN, HOSTS_REST_S = 64, 0.001
 # Long enough for an election on machines that are short of CPU. A replica that has been without a
 # leader for longer refuses at once.
 SYNC_TIMEOUT_S = 4.0
@@ -125,7 +126,7 @@ class Mirror:
                     most, emptiest = cores, host
             if cursor is None:
                 return statuses, emptiest.free if emptiest else None
-            await asyncio.sleep(0)
+            await asyncio.sleep(HOSTS_REST_S)
 
     async def catch_up(self, project_id: str | None = None) -> None:
         """Make it hold what this replica has applied, which may be stale."""
