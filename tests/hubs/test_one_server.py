@@ -7,6 +7,7 @@ from skerry.compute.site.host_admin import HostAdmin
 from skerry.operator.repair.backups import restore_from_archives
 from skerry.operator.repair.hubs import set_parent
 from skerry.operator.repair.replicas import vouch
+from skerry.quota.rights import read_rights
 from skerry.runtime.errors import Unavailable
 from skerry.store.snapshot import read_snapshot
 from tests.hubs.hub import HUB, PARENT
@@ -274,3 +275,24 @@ def test_the_disk_from_before_a_restore_gives_way_to_it(hub):
     hub.rename_s(server_id, "restored")
     hub.reboot(*hub.nodes, disk=lambda drive: drive.restore(image))
     assert hub.name_of(server_id) == "restored"
+
+
+def test_alone_it_strands_only_the_rights_that_it_holds_and_is_named_for_them(hub):
+    tenant = hub.fleet.new_tenant("limited", instances=12)
+    tenant.at(HUB).destroy(tenant.at(HUB).boot(site=HUB)).expect(204)
+    hub.world.run_for(1)
+
+    def rights_at(site):
+        return read_rights(hub.fleet.leader(site).program.homes.local, tenant.project_id)
+
+    free = 12 - rights_at(PARENT).idle.instances
+    hub.office.stop(PARENT)
+    hub.world.run_for(5)
+    assert rights_at(HUB).centre.site == HUB
+    held, launched, ends_at = rights_at(HUB).idle.instances, 0, hub.world.now + 40
+    while hub.world.now < ends_at:
+        reply = tenant.at("site-002").launch(site="site-002").expect(202, 503)
+        launched += reply.status == 202
+        hub.world.run_for(0.2)
+    assert (rights_at(HUB).idle.instances, launched) == (held, free - held) and launched
+    assert HUB in reply.body.decode()

@@ -264,6 +264,7 @@ Note = (
     | Stock
     | Reading
 )
+ASKING = (Ask, Count, Greeting, Position, Stock)
 BINDING = (Pay, Counted, Reading, Standing, Verdict, Notice, Statement)
 
 

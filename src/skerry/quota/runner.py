@@ -16,7 +16,7 @@ from typing import Generic, TypeVar
 from skerry.mapper import UNCONFIRMED, Homes, Parked, Postponed, RecordChange, Transaction
 from skerry.models.directory import Project
 from skerry.quota.mail import Mail
-from skerry.quota.notes import Envelope, Report, gives_rights
+from skerry.quota.notes import ASKING, Envelope, Report, gives_rights
 from skerry.quota.step import Party, Step
 
 P = TypeVar("P", bound=Party)
@@ -153,6 +153,9 @@ class Runner(Generic[P]):
     def _hear(self, sender: str, envelope: Envelope, step: Step) -> None:
         if self._await_record and step.tx.row(Project, envelope.project_id) is None:
             raise Postponed(partial(self._await_record, envelope.project_id))
+        if self._homes.rpc.is_alone():
+            # It cannot pay, so the others must find it silent, and choose another centre or depot.
+            envelope.notes = [note for note in envelope.notes if not isinstance(note, ASKING)]
         self.party.receive(step, sender, envelope)
 
     def _wake(self, project_id: str) -> None:
