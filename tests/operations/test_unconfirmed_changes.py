@@ -114,6 +114,20 @@ def test_a_cut_site_goes_on_showing_what_was_confirmed(make_office):
     assert read(PLAIN) == before[PLAIN]
 
 
+def test_a_region_judges_no_login_by_a_password_that_is_not_confirmed(make_office):
+    office = make_office(sites=4)
+    fleet, other = office.fleet, office.fleet.new_tenant("other", role="admin")
+    office.world.run_for(3)
+    office.stop(OTHER, THIRD)
+    change = {"user": {"password": "chosen"}}
+    fleet.admin.request("PATCH", f"{USERS}/{other.user_id}", change).expect(504)
+    assert fleet.anonymous.try_login("other", PASSWORD, "other").status != 401
+    assert fleet.anonymous.try_login("other", "chosen", "other").status != 201
+    fleet.anonymous.login("admin", PASSWORD, "admin")
+    bring_back(office, OTHER)
+    fleet.anonymous.login("other", "chosen", "other")
+
+
 async def stalled(_batches):
     raise Unavailable("The feed is stalled.")
 

@@ -134,7 +134,6 @@ class Copy:
             raise Invalid(f"The directory has no such record as {address.kind[:50]!r}.")
         await self.prepare_to_witness(peer, address.key[0])
         record = await self._find_here(kind, *address.key)
-        await self.await_confirmed(address.key[0])
         return None if record is None else encode_record(record)
 
     async def _find_named_for(self, peer: Identity, address: Address) -> bytes | None:
@@ -144,15 +143,27 @@ class Copy:
         if record := await self._find_named_here(kind, *address.key):
             await self.prepare_to_witness(peer, log.key_of(record)[0])
             record = await self._find_named_here(kind, *address.key)
-        await self.await_confirmed(log.key_of(record)[0] if record else address.key[0])
+        if record:
+            await self._outwait_doubt(kind, *log.key_of(record))
+        else:
+            await self.await_confirmed(address.key[0])
         return None if record is None else encode_record(record)
 
     async def _find_here(self, kind: type[R], *key: str) -> R | None:
+        await self._outwait_doubt(kind, *key)
         record = self.local.get(kind, *key)
         if record is None:
             await self._bring_level(kind, *key)
             record = self.local.get(kind, *key)
         return self.current(record)
+
+    async def _outwait_doubt(self, kind: type[R], *key: str) -> None:
+        if self._group.kind == "region" and self._is_in_doubt(self.local, kind, key):
+            await self.await_confirmed(key[0])
+
+    def _is_in_doubt(self, reader: Reader, kind: type[R], key: log.Key) -> bool:
+        origin = self._group.number
+        return log.version(reader, origin, kind, key) > log.position(reader, origin).sequence
 
     async def _bring_level(self, kind: type[R], *key: str) -> None:
         await self.catch_up(home_of(self._homes.topology, key[0]), about=key[0])
@@ -219,8 +230,7 @@ class Copy:
 
     def require_confirmed(self, reader: Reader, kind: type[R], *key: str) -> None:
         """At the record's home, in a read that would show its last change."""
-        origin = self._group.number
-        if log.version(reader, origin, kind, key) > log.position(reader, origin).sequence:
+        if self._is_in_doubt(reader, kind, key):
             raise Lagging(_in_doubt(self._group), partial(self.await_confirmed, key[0]))
 
     async def _copy_now(self, _: Identity, region: str) -> int:
