@@ -113,11 +113,13 @@ The region's node stores 155 MB, took 257, and needed 5.2 s of CPU to start and 
 - An heir's record of the map overtook the entry that began its new term, and every copy dropped it as a former home's. The simulator found that in its first seed.
 - I let networks be salvaged before the directory, which judges them. A router was lost.
 - I first salvaged as soon as two trustees doubted their copies. An existing test showed the change that only those two and a cut site had.
+- The home's own tables have the queued changes, and it judged admins' logins by them. It now waits for a record that is in doubt.
 - With no bound on the queue, a slow trustee made every edit end in 504 and take effect later. A home now refuses behind 16 old changes.
 - A recount's rows kept the directory waiting behind them, in a seed with small pages. A prompt trustee is now sent up to four pages at once. The simulator's small page also went from 300 bytes to 3,000, as a mark alone is over 800. `test_silent_homes.py` still has pages smaller than a mark.
 
 ## What is left
 
+- In a fleet of one region with three dead trustees, no access can be ended until one returns or they are retired. A revocation could overtake the queue as the map does, but a disabling could not.
 - Ready-made rows would save a site about 6 ms a second at 100 projects a second. Any change of the directory also makes a node check each cached token again.
 - A copy that is sealed during a recount names no trustees. So a second loss while a dead site holds that recount up leaves the directory waiting for that site.
 - Once no fleet can have 0.8.0's deposits, the search of the sites can go, with `--trust`. The map must then come from the operator alone.

@@ -196,6 +196,8 @@ class Editor:
                 while not (is_lost or await self._is_copied(kind, key[0], *since, ends_access)):
                     since = self._known_of(key[0])
                     is_lost = not shows_it((await self.fetch(kind, key))[0])
+            except OutcomeUnknown:
+                raise
             except SkerryError as error:
                 raise OutcomeUnknown(
                     f"{home.name} has stored the change, but cannot confirm it: {error}"

@@ -67,8 +67,8 @@ async def await_confirmation(homes: Homes, home: str, ends_access: bool = False)
     except SkerryError as error:
         cause = await explain(homes, home, OutcomeUnknown(str(error)))
         raise OutcomeUnknown(
-            f"{home} has recorded the change, but cannot confirm it, so a restore could undo it. "
-            f"{cause}",
+            f"{home} has stored the change, but cannot confirm it, so a restore could undo it. "
+            f"{cause} It takes effect once enough trustees answer, or the rest are retired.",
             sites=[home],
         ) from None
 
