@@ -23,6 +23,11 @@ The machine was busy with other work. **Its kernel has no WireGuard, so that pat
 | Where does a site keep the key? | In the host's row, which every launch rewrites and nobody can afford to watch. | In a row of its own. A new key reaches the far hosts as a new port does. |
 | Who calls first? | Both, with a keep-alive. The two are told half a round trip apart, so their calls would often cross. This was not tried. | Whoever has a packet. If its peer was not ready, the guard adds that peer anew after about a second, where WireGuard waits five. |
 
+## What went wrong
+
+- `wireguard-go` sets its MTU again just after it has gone into the background, which sometimes undid ours. Full packets were then split. The guard now sets it once that process has answered.
+- A tester removed the guard's routing rule. Nothing leaked, but nothing passed until the guard restarted. Each order now asks the kernel where a marked packet would go.
+
 ## What is left
 
 - A site that has been taken over can claim a host's address with a key of its own, towards a host with which it shares a tenant. If it is first, those two hosts trade nothing until it is revoked. It reads nothing.

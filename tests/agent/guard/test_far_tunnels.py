@@ -252,19 +252,20 @@ def test_a_far_host_sends_only_into_the_networks_of_its_own_guests(sites):
         sent = tunnelled(Nic(source, "02:00:00:00:00:fc"), f"{HOST.mac[:-1]}2", *where)
         return sites.reached("wire", sent, host=2)
 
-    assert not arriving(ENDS[1], "front")
-    sites.order(keys=AS_IN_0_8)
-    assert arriving(ENDS[1], "front") == {"red2"}
-    assert not arriving(ENDS[1], "blue")
-    assert not arriving(ENDS[1], "front", VXLAN_PORT)
-    assert not arriving(STRANGER.address, "front")
+    for keys, reached in ((sites.keys, set()), (AS_IN_0_8, {"red2"})):
+        sites.order(keys=keys)
+        assert arriving(ENDS[1], "front") == reached
+        assert not arriving(ENDS[1], "blue")
+        assert not arriving(ENDS[1], "front", VXLAN_PORT)
+        assert not arriving(STRANGER.address, "front")
 
 
 @pytest.mark.parametrize("source", [STRANGER.address, *ENDS[:2]])
 def test_another_tenants_guest_cannot_send_into_a_far_tunnel(sites, source):
-    sites.order(keys=AS_IN_0_8)
     sender = replace(STRANGER, address=source)
-    assert not sites.reached("stranger", tunnelled(sender, WAN_MAC, "front"))
+    for keys in (sites.keys, AS_IN_0_8):
+        sites.order(keys=keys)
+        assert not sites.reached("stranger", tunnelled(sender, WAN_MAC, "front"))
     from_the_operators_wire = tunnelled(Nic(ENDS[1], "02:00:00:00:00:fc"), WAN_MAC, "front")
     assert sites.reached("wire", from_the_operators_wire) == {"red2"}
 
@@ -332,6 +333,16 @@ def test_with_wireguard_gone_nothing_leaves_in_plain_text_and_the_guard_brings_i
     east.shell(f"ip link delete group {WIREGUARD_GROUP}")
     eventually(lambda: sites.reached("red1", packet(RED_1, RED_2)) == {"red2"})
     assert east.order(filters_of(0, GUESTS, (), sites.keys)).key == sites.keys[0]
+
+
+@pytest.mark.parametrize(
+    "command", ["rule del table {}", "route flush table {}", "link set group {} down"]
+)
+def test_the_next_order_mends_the_way_into_wireguard(sites, command):
+    sites.hosts[0].shell(f"ip {command.format(WIREGUARD_GROUP)}")
+    assert not is_readable(sites)
+    sites.order()
+    eventually(lambda: sites.reached("red1", packet(RED_1, RED_2)) == {"red2"})
 
 
 def test_a_host_with_another_key_than_its_site_published_is_not_heard(sites):

@@ -11,6 +11,7 @@ import socket
 import time
 from base64 import b64decode, b64encode
 from contextlib import suppress
+from itertools import islice
 from pathlib import Path
 from typing import NamedTuple
 
@@ -79,9 +80,10 @@ class WireGuard:
         return self._made is not None and self._made[0] != self._index()
 
     def match(self, keys: dict[str, bytes]) -> None:
-        if self._made == (self._index(), keys):
+        is_set_up = self._made and not self.is_lost and self._carries(keys)
+        if is_set_up and self._made == (self._index(), keys):
             return
-        is_set_up, self._made = self._made and not self.is_lost, None
+        self._made = None
         self._changed_at = time.monotonic() if keys else -math.inf
         try:
             if not is_set_up:
@@ -109,6 +111,14 @@ class WireGuard:
             except ToolFailure:
                 self._made = None
 
+    def _carries(self, keys: dict[str, bytes]) -> bool:
+        """A network manager may remove routes and rules that are not its own."""
+        try:
+            ways = (links.run("ip", "-json", "route", "get", end, "mark", GROUP) for end in keys)
+            return all(json.loads(way)[0]["dev"] == self._name for way in islice(ways, 1))
+        except ToolFailure:
+            return False
+
     def _set_up(self) -> None:
         if not self._index():
             self._remove()  # That of an earlier key.
@@ -116,15 +126,16 @@ class WireGuard:
                 links.run("ip", "link", "add", self._name, "type", "wireguard")
             except ToolFailure:
                 links.run("wireguard-go", self._name)
-        links.run("ip", "link", "set", self._name, "group", GROUP, "mtu", str(MTU))
+        links.run("ip", "link", "set", self._name, "group", GROUP)
         self._set("private-key", str(self._key_file), "listen-port", str(WIREGUARD_PORT))
         # A strict check would look for the way back outside it, and a loose one needs an address.
         Path("/proc/sys/net/ipv4/conf", self._name, "rp_filter").write_text("2")
         has_rule = json.loads(links.run("ip", "-json", "rule", "show", "table", GROUP))
+        # Only now, as `wireguard-go` sets its own MTU while it starts.
         on = f"dev {self._name}"
         steps = (
             f"address replace {_UNUSED} {on}",
-            f"link set {on} up",
+            f"link set {on} mtu {MTU} up",
             f"route replace default {on} table {GROUP}",
         )
         links.batch("ip", [*steps, *[_RULE] * (not has_rule)])
