@@ -18,8 +18,17 @@ from tests.operations import last_release
 from tests.operations.wire import shapes
 from tests.operations.wire.differences import differences
 
-HARMLESS_FROM_OLD = set()
+HARMLESS_FROM_OLD = {
+    # Both are a list of two texts, until a site has name servers after the upgrade.
+    "reply outlines.networks: Network is unknown",
+}
 HARMLESS_FROM_NEW = {
+    # No port is promised, and no site has name servers, until the upgrade has ended.
+    "request compute.change_port.1: PromisePorts is unknown",
+    "request compute.change_port.1: EndPromises is unknown",
+    "reply outlines.networks: list is unknown",
+    # It is left out unless an operator gives it, which an old site then refuses.
+    "SettingsChange.name_servers: one too many",
     # No project is pooled until the upgrade has ended.
     *(f"Envelope.notes: {note} is unknown" for note in ("Position", "Reading", "Stock")),
 }
