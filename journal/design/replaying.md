@@ -59,4 +59,5 @@ With 99 disks of 100 at 1.5 s a sync, the first boot waited 17 s, and now waits 
 2. The comparison with guests, `networks/doubts.py`, `restored_members.py` and a short `lapses.py` stay, as a site can still go back with no archive. The last now only dates the gap.
 3. Hosts' filters are not gated, so a replayed site cannot be sure of what they enforce. Its groups therefore admit no far members while their region is down.
 4. An agent's report is archived with the next piece. A server that became ACTIVE in the last 2 s, on a host that is then fenced, comes back as a failed boot.
-5. The swap copies the whole state in one step at each replica, as any new epoch does.
+5. A replay changes the state under a running process. Duties start afresh, but other tasks of the leader may read before it and write after it. One exchange about ports did, and lost a port until it compared epochs. Others have only been tried in the simulator.
+6. The swap copies the whole state in one step at each replica, as any new epoch does.

@@ -44,12 +44,7 @@ def take_a_host_down_without_its_servers(put_host, tx, host):
     return put_host(tx, host) if host.up else tx.put(host)
 
 
-@plant(
-    "compute.agents.sessions.to_compare",
-    "no host is exceeded",
-    "no address is shared",
-    "no quota is exceeded",
-)
+@plant("compute.agents.sessions.to_compare", "every guest has its claim")
 def overlook_the_guests_that_a_backup_does_not_know(to_compare, reader, host, guests):
     known = [guest for guest in guests if reader.row(Server, guest.server_id)]
     return to_compare(reader, host, known)

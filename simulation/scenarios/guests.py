@@ -26,7 +26,7 @@ from skerry.compute.orders import HostChange, SettingsChange
 from skerry.compute.site.host_admin import HostAdmin
 from skerry.mapper import replace
 from skerry.models.archives import ArchiveHold
-from skerry.models.hosts import Host, Hypervisor
+from skerry.models.hosts import Claim, Host, Hypervisor
 from skerry.models.servers import Server
 from skerry.models.size import Size
 from skerry.operator.repair import backups
@@ -176,7 +176,12 @@ class GuestsScenario:
         findings = self._run(self._hosts.cross_check(None, SITE))
         if wrong := [finding for finding in findings if finding.kind in BOOKS]:
             raise Violation("the books balance", str(wrong))
-        for server in self._fleet.leader(SITE).program.homes.local.query(Server):
+        store = self._fleet.leader(SITE).program.homes.local
+        for host in store.query(Host).keep(lambda host: host.up):
+            for guest in self._hypervisor.guests(host.name):
+                if not store.row(Claim, host.name, guest.server_id):
+                    raise Violation("every guest has its claim", f"{guest} on {host.name}")
+        for server in store.query(Server):
             if server.task:
                 raise Violation("progress: every task ends", str(server))
             guest = self._disks.copies(server.id).get(server.host or "")
