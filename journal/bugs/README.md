@@ -233,6 +233,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A restore did not wait for a revoked host](restore-ignores-revoked-host.md)
 - [A restore discarded a group that had come back](restore-discards-a-group-that-came-back.md)
 - [A restore drops the ways to a silent site](restore-drops-the-ways-to-a-silent-site.md)
+- [A read that waited for a leader got 404 from disks that had gone back](read-passed-a-power-cuts-mark.md)
 - [A restore ends a move that was not yet confirmed](restore-ends-an-unconfirmed-move.md)
 - [A restore forgot where a rebuilt server's image is kept](restore-forgot-where-an-image-is-kept.md)
 - [A restore gave half of all projects back to a retired region](restore-gave-slots-to-a-retired-region.md)

@@ -116,6 +116,19 @@ def test_no_change_is_taken_between_a_power_cut_and_the_replay(make_site, monkey
     assert [site.admin.show(each).expect(200).server["name"] for each in (old, new)] == ["vm"] * 2
 
 
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_no_read_that_waits_for_the_leader_gets_404_from_disks_that_went_back(make_site, seed):
+    site = make_site(2, seed)
+    images = images_of(site)
+    server_id = boot_on(site, site.rack[0])
+    roll_back(site, images)
+    path, replies = f"{COMPUTE}/servers/{server_id}/os-instance-actions", []
+    for _ in range(100):
+        site.world.run_for(0.02)
+        replies += (site.admin.at(node.name).begin("GET", path) for node in images if node.program)
+    assert {reply.result().status for reply in replies} <= {200, 503}
+
+
 def test_a_host_that_is_given_up_is_done_without_and_stays_fenced(make_site):
     site = make_site(4)
     backup, server_id = back_up(site), boot_on(site, lost := site.rack[0])

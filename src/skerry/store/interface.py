@@ -226,6 +226,10 @@ class LocalReplica(Protocol):
     def take_blackouts_for_losses(self) -> None:
         """From now on, the group begins as after a restore when most replicas recover at once."""
 
+    def hold_reads_after_blackouts(self) -> None:
+        """From now on, no read after one is answered before the next leader's first write, which
+        can say that the state is in doubt. That leader must make one."""
+
     def admit_loss(self, evidence: str, seen: int = 0) -> None:
         """At the leader: the group has lost writes. The next one begins as after a restore, past
         any revision that somebody has `seen`."""

@@ -111,7 +111,7 @@ class Replica:
         )
         self._is_woken = self._is_stopped = False
         self._withdrawn: str | None = None
-        self._fears_blackouts = False
+        self._fears_blackouts = self._reads_await_leader = False
         self.machine.receipts = self._replayed = Replayed()
         self._apply(now)
         self.machine.receipts = None
@@ -163,6 +163,9 @@ class Replica:
 
     def take_blackouts_for_losses(self) -> None:
         self._fears_blackouts = True
+
+    def hold_reads_after_blackouts(self) -> None:
+        self._reads_await_leader = True
 
     def admit_loss(self, evidence: str, seen: int = 0) -> None:
         logger.error("the group has lost writes, and begins as after a restore: %s", evidence)
@@ -651,6 +654,8 @@ class Replica:
         transactions.abandon()
 
     def _release_readers(self) -> None:
+        if self.raft.state.follows_blackout and self._reads_await_leader:
+            return
         readers, indexes = self._readers, self.raft.read_indexes
         applied = self.raft.log.committed_position
         while indexes and indexes[0][1] <= applied:

@@ -45,6 +45,7 @@ class Replayer:
         self._staging = Staging(homes, self._begin)
         # The last state that was opened, with its hosts.
         self._later: tuple[Values, dict[str, Host]] = {}, {}
+        homes.replica.hold_reads_after_blackouts()
         homes.while_leading(self._lead)
         homes.serve_read(HOLD, lambda reader, _: reader.get(ArchiveHold, self._site), operators)
 
@@ -83,6 +84,9 @@ class Replayer:
         if self._staging.is_whole:
             return self._staging.swap()
         homes = self._homes
+        if homes.local.row(ArchiveHold, self._site):
+            # Followers' reads wait for a write, and an earlier leader may have made every mark.
+            await homes.write_now(lambda tx: tx.put(runs_of(tx, self._site)))
         look = partial(self._look, Hearing(homes.rpc, self._tokens.private_keys))
         try:
             await repeat(

@@ -82,6 +82,9 @@ class BorrowedReplica:
     def before_leading(self, convert: Callable[[Any], None]) -> None:
         """A worker never leads."""
 
+    def hold_reads_after_blackouts(self) -> None:
+        """Its node does."""
+
     def while_leading(self, work: Callable[[], Coroutine[Any, Any, None]]) -> None:
         """A worker never leads."""
 
