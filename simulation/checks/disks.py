@@ -129,7 +129,10 @@ class Disks:
         try:
             if wanted.power == "absent":
                 self._judge_erasure(host, wanted)
-            elif wanted.operation is not RECEIVE and not (
+            elif wanted.operation is RECEIVE:
+                if wanted.power == "running" or host == self.live_host(wanted.server_id):
+                    raise Violation("no guest runs twice", f"{wanted} on {host}")
+            elif not (
                 wanted.task in (SET_ASIDE.code, STEPS["resize"].task)
                 and self._is_spare(host, wanted)
             ):
@@ -158,7 +161,8 @@ class Disks:
         if host not in copies and not (wanted.task in BUILDING or is_asked_for):
             raise Violation("no blank disk replaces a lost one", evidence)
         if live and live != host and server_id not in self._given_up | self._deleted:
-            if wanted.operation is TAKE_OVER and copies[live].operation is DEPART:
+            has_departed = copies[live].operation is DEPART and copies[live].power != "running"
+            if wanted.operation is TAKE_OVER and has_departed:
                 pass  # That one stays paused, as nothing else has been applied to it since.
             elif wanted.task != ARRIVING:
                 raise Violation("no other disk replaces the live one", f"{evidence}, not {live}")

@@ -160,6 +160,18 @@ def test_it_outlives_its_leader_and_its_agent(site, server_id, stage):
     site.assert_books_balance()
 
 
+@pytest.mark.parametrize("stage", STAGES)
+def test_it_goes_on_after_its_site_has_replayed_its_archive(site, server_id, stage):
+    backup = back_up(site)
+    run_until(site, server_id, stage)
+    site.world.run_for(0.2)
+    restore(site, backup)
+    site.world.run_for(20)
+    assert site.admin.show(server_id).server["status"] == "ACTIVE"
+    assert site.powers_of(server_id) == {HOST_2: "running"}
+    site.assert_books_balance()
+
+
 @pytest.mark.usefixtures("no_archives")
 def test_a_site_that_has_only_its_guests_to_go_by_keeps_the_copy_that_has_run(site, server_id):
     run_until(site, server_id, live.DEPARTING)

@@ -27,7 +27,7 @@ from skerry.compute.servers import history, left_copies
 from skerry.compute.servers.lifecycle import DELETING, NO_GUEST, STATUS_AT_REST
 from skerry.compute.site import hosts, silence
 from skerry.compute.site.settings import any_unheard
-from skerry.compute.steps import boot, confirm, delete, engine, found, power, rebuild
+from skerry.compute.steps import boot, confirm, delete, engine, found, live, power, rebuild
 from skerry.compute.steps.books import Books
 from skerry.compute.steps.stage import Answer, in_error, is_awaited
 from skerry.mapper import Reader, Transaction, replace
@@ -199,7 +199,7 @@ class Reconciler:
     ) -> bool:
         """The guest, if there is one, has obeyed nothing that the record has forgotten."""
         books, is_first = self._books, claims.is_unheard(tx, claim.host)
-        if is_first and server.task != DELETING:
+        if is_first and server.task != DELETING and not live.outlasts_restores(tx, server):
             if is_awaited(server, claim) and guest and guest.generation < server.generation:
                 history.record_failure(tx, server, history.NOT_DONE)
             if guest and not server.move:

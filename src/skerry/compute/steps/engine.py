@@ -141,7 +141,8 @@ def staged(server: Server, awaited: Claim) -> tuple[Server, Stage]:
 
 def _answer_for_fenced(tx: Transaction, books: Books, server: Server, claim: Claim) -> Server:
     server, stage = staged(server, claim)
-    if claim.instructed_at < tx.restored_at and stage is not delete.REMOVING:
+    is_older = claim.instructed_at < tx.restored_at and not live.outlasts_restores(tx, server)
+    if is_older and stage is not delete.REMOVING:
         server = advance(tx, books, server, "forgotten", Answer(claim, server.power))
         return server if server.move else in_error(tx, server, _FENCED)
     if claim.is_removal:

@@ -28,6 +28,7 @@ from skerry.models import operations
 from skerry.models.formats import V0_9, fleet_uses
 from skerry.models.hosts import Host
 from skerry.models.servers import Move, Server
+from skerry.models.usage import has_lost_nothing_since
 from skerry.runtime.errors import Conflict, Unavailable
 
 TASK = "migrating"
@@ -58,6 +59,14 @@ def start(tx: Transaction, books: Books, server: Server, named_host: str | None 
     moving = Move(source.name, target.name, server.flavor, server.flavor, confirms_itself=True)
     server = replace(starting(server, "live_migrate"), move=moving, host_was_named=bool(named_host))
     return _send_to(tx, server, target)
+
+
+def outlasts_restores(reader: Reader, server: Server) -> bool:
+    """If the site has lost none of its orders. To drop the move might leave its guest paused."""
+    if server.task != TASK:
+        return False
+    latest = max(claim.instructed_at for claim in claims.claims_of(reader, server))
+    return has_lost_nothing_since(reader, latest)
 
 
 def _need(reader: Reader, server: Server, source: Host, named_host: str | None = None) -> Need:
