@@ -29,6 +29,10 @@ HARMLESS_FROM_NEW = {
     "reply outlines.networks: list is unknown",
     # It is left out unless an operator gives it, which an old site then refuses.
     "SettingsChange.name_servers: one too many",
+    # No guest moves live until the upgrade has ended. An old leader refuses the action.
+    *("Act.action: MigrateLive is unknown", "Server.status: MIGRATING is unknown"),
+    # It is always empty.
+    "News.keepsakes: raw is unknown",
     # No project is pooled until the upgrade has ended.
     *(f"Envelope.notes: {note} is unknown" for note in ("Position", "Reading", "Stock")),
 }
@@ -39,6 +43,8 @@ NO_LONGER_SERVED = {
     *("compute.rehearse_reports", "compute.next_rehearsal", "store.forward_batch"),
     # The caller refuses its upload of no stated size, and stores nothing.
     *("images.note_try", "images.forget_try", "images.saw_no_try"),
+    # An agent sends these only for hosts that its welcome names, and none does.
+    *("agent.give_back", "agent.tell_deletes"),
     # Only a node that runs beside 0.7.0 or older asks these.
     *("directory.signs_logins", "listing.wall", "listing.witness"),
     *("networks.plan", "networks.shares"),
