@@ -40,6 +40,11 @@ def test_a_parent_makes_a_site_a_hub(plan, nodes):
     assert sites[0].name != "alta", "a region's first site keeps its pool of rights"
 
 
+def test_hubs_take_the_last_numbers_whose_default_networks_are_smaller(plan):
+    sites = [group for group in plan(*hub_rows(1))[0] if group.kind == "site"]
+    assert max(sites, key=lambda site: site.number).name == "alta"
+
+
 @pytest.mark.parametrize(
     ("rows", "fault"),
     [

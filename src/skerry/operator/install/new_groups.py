@@ -95,6 +95,8 @@ def plan_additions(
                 Group(region, "region", numbers["region"], region, members, not groups, centre)
             )
     added = _with_indexes(groups, added)
+    # The first numbers have the larger default networks.
+    new_sites.sort(key=lambda site: bool(site.parent))
     for number, site in zip(_site_numbers(numbers["site"], networks), new_sites, strict=False):
         sizes = HUB_SIZES if site.parent else GROUP_SIZES
         members = _members(site.name, nodes[site.name], sizes, is_region=False)
