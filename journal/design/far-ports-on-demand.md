@@ -72,6 +72,6 @@ A signed grant would mend only one direction. Each site now reads its maps every
 
 ## What stands in the way
 
-All that this entry left has since been built: [cheaper moves](moved-ports.md), and [edits that sites only read, and filters by project](tools-cost.md), which says what is left now.
-An edit is [shown once the trustees have it](directory-at-the-trustees.md). The guard answers a guest's first ARP request 50 ms after the way has come, by when the far host should have the way back.
+Most of what this entry left has since been built: [cheaper moves](moved-ports.md), and [edits that sites only read, and filters by project](tools-cost.md), which says what is left now.
+The guard answers a guest's first ARP request 50 ms after the way has come, by when the far host should have the way back.
 That gain has not been timed with real guests.

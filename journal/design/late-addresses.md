@@ -32,5 +32,5 @@ A refusal after the 202 would become a server in ERROR. So the launch waits, as 
 ## What it costs
 
 - A launch in the first seconds of a cut gets 202, and not 503. It is built after the heal, or ends in ERROR after five minutes.
-- The same ERROR follows if its network is deleted in that moment, or its token ends.
+- The same ERROR follows if its network is deleted in that moment, or its token ends. `verification/record` flags that deletion as N9, and has met it once. The region asks only sites that hold blocks, so the fix is open.
 - The launch's token is stored until then, sealed to the site's nodes. The region grants a site its first addresses only for a member, and the endpoint could die.

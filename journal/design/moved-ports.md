@@ -43,6 +43,7 @@ Reads of a promised port wait as they do for a frozen one, so none shows it as f
 ## What failed
 
 - We first let the new site hear only when somebody looked for the port. A test then found a port at no site, which a lost region would have made unreachable.
+- A list could read a port between its arrival and its attachment, and showed it as free after the 202. It now shows the server that it has come for.
 - Keeping the directory's list of sites with moved ports would have logged most moves anyway, since most are between a new pair of sites.
 - A repeat of a keyed launch is promised the port too, and then gets its first answer. The endpoint knows that by the reservation's id, and ends the promise.
 - A repeat once asked the region if its port had ever moved. A search can now land without moving it, so the port itself is marked.

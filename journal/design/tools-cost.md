@@ -20,6 +20,13 @@ A launch that moves its port fell from 944 ms to 108 at the median.
 
 A run has about 370 launches, so its p99 is its fourth slowest. The old code's run of seed 501 shared its cores with other work, and is left out.
 
+Edits were timed on six sites in three regions, on two cores of a crowded machine. **They miss their targets,** which are one exchange for a rule and 10 s for the plan.
+
+| | A rule's median at the nearest site; the farthest, ms | A first launch to ACTIVE, at worst | A plan of 200 resources, ten at a time, s |
+|---|---|---|---|
+| Before | 359; 1,131 | 396 | 25.8 |
+| After, with [the directory's marks](directory-at-the-trustees.md), two runs | 216 and 253; 1,426 in both | 390 and 393 | 22.4 and 23.2 |
+
 ## Each change by itself
 
 These are for each launch, in [the simulated fleet of 16 sites](far-ports-on-demand.md#each-change-by-itself), with one seed. Each row adds to the one above. The machine's speed varied, so CPU compares only within a pair that ran side by side.
@@ -43,10 +50,16 @@ The feed's share of a simulated profile fell from 20% to 11%, and it is under 3%
 
 **A new port** went to the nearest site that used its network. Most launches go to their endpoint's site, so that port then moved back. It also cost a read at the region.
 
+## What failed
+
+- Without the endpoint's explicit calls, a frozen port waited for its site's own loop. That paused for up to 2 s between exchanges that had all succeeded, so 10 of 590 racing launches got 503. A new freeze now ends the pause, and the same run had none.
+- A group's deletion at first made a site that had only read the plan exchange once more. A closing mark only ever comes by an exchange, so that is not needed.
+
 ## What stands in the way
 
 | Next | The measurement |
 |---|---|
+| Answer an addition once it is deposited | It still waits for the directory's mark, and then for its site to read that, which we take for most of the plan's 22 s. The answer would have to bring the new names to the node and its workers. |
 | Make a deposit smaller | Each takes 3.7 kB on the WAN for 0.7 kB of rows, as its seal has a certificate and two hashes of 384 bytes. Deposits are a third of the tools' bytes. |
 | Let a deletion of a moved port, and a block's top-up, wait for the next exchange | They are 0.11 of the 0.26 exchanges. Top-ups should fade in a longer run. |
 | Count first logins apart | Worker threads took 18% of the busiest site nodes, mostly to hash passwords, which a longer warm-up ends. |
