@@ -21,7 +21,7 @@ and a node that missed one was marked by a write at over 500 sites, and was then
 
 Only silent sites need any agreement. A poll that names no site has all that was committed 5 s before, so whatever it lacks arrives everywhere after the next poll's time.
 
-A vote counts only once it is 1.6 s old, so a reader that has heard most voters within 1.6 s need not ask. Index nodes ask every 0.8 s, or every 30 s if no site lags and nobody has polled for five minutes.
+A vote counts only once it is 1.6 s old, so a reader that has heard most voters within 1.6 s need not ask. Index nodes ask every 0.8 s, unless no site lags and nobody has polled for five minutes.
 That is about 135 messages a second at an index node that is also a voter.
 
 The voters are all the nodes of the first nine regions with an index, since a rolling restart takes one node of every group at once. Index nodes alone would lose half of their votes to that.
@@ -44,7 +44,7 @@ The marks had the same gap for sites.
 - **Every change of the voters left a gap.** A voter vouched for no time before an asker last named the old electorate, even to the asker that had seen it out. Polls were then long, or got 400, and lost nothing. The model checks only safety.
   An asker now names the electorates that it has consulted to their end.
 - **The first poll after five quiet minutes waited for the voters,** which `tests/waits` forbids. Asking every 0.8 s would have made an idle fleet dearer. Each push between index nodes now says for how long its sender has asked for no votes.
-  A node that hears that from all the others needs no voters. This rule is not in the model.
+  A node that hears that from all the others needs no voters. This rule is not in the model. One that does not asks every 15 s. At 30 s its links closed in between, and were dialled again each time.
 - **An index node crashed after a gap,** in one simulator seed. It counted the votes of the gap's last moment, for which too few voters could vouch. The next step counts that moment anyway.
 - **A slow node still made polls long.** The nine voters with no index voted for whatever it asked, and a reader that had heard just 14 voters could not rule its wish out. In a large fleet they now wait for a second index node to ask the same.
 

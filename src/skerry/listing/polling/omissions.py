@@ -36,8 +36,8 @@ from skerry.runtime.errors import SkerryError, Unavailable
 
 # A vote counts from when it is the first of these old, until it is the second.
 NOTICE_S, LAPSE_S = 1.6, 4.6
-# Between two canvasses, while polls come or a site lags, and otherwise.
-BUSY_EVERY_S, IDLE_EVERY_S = 2 * ROUND_S - MARGIN_S, 6 * BOUND_S
+# Between two canvasses, while polls come or a site lags, and otherwise, which keeps links open.
+BUSY_EVERY_S, IDLE_EVERY_S = 2 * ROUND_S - MARGIN_S, 3 * BOUND_S
 BUSY_FOR_S = 300.0
 # A site's history then has about 128 marks at most, and the largest fleet's fit in one message.
 COARSENESS = 8
@@ -116,7 +116,10 @@ class Omissions:
         is_changing = len(self._electorates) > 1 or not self._voter.is_upgraded()
         is_sure = self._until > self._asked_at
         every_s = BUSY_EVERY_S if is_busy or is_changing or not is_sure else IDLE_EVERY_S
-        if is_new or now >= self._asked_at + every_s:
+        if every_s == IDLE_EVERY_S and now >= self._until + BOUND_S:
+            self._learn_from_calm()
+        last_at = max(self._asked_at, self._until) if every_s == IDLE_EVERY_S else self._asked_at
+        if is_new or now >= last_at + every_s:
             self._canvass()
 
     def permitted(self, lagging: Revisions) -> Revisions:
