@@ -4,7 +4,7 @@
 This replaces [notices and marks](polls-without-witnesses.md).
 
 **Result.** A late index node no longer makes others refuse, or makes anybody write. At 5,000 simulated sites with a tenth of them cut and healed, none of 143 polls was refused.
-It has not run on many machines.
+On 1,000 real sites, polls that got 503 fell from about 350 in ten seconds to about 45, though those that got 429 rose, [for another reason](whole-copies.md#polls-that-fall-behind). The two runs had different machines.
 
 ## The problem
 
