@@ -66,7 +66,8 @@ class Subscribed(msgspec.Struct, array_like=True):
     clock: float
     # A watermark for each lacking site that the publisher holds.
     offers: list[Update]
-    retirements: Retirements | None = None
+    # Named as in 0.8.0, when it held more.
+    omissions: Retirements | None = None
     # From a site's busy leader: another replica should push instead.
     is_busy: bool = False
     # Nothing reads it, but it holds its place for 0.8.0.

@@ -174,7 +174,7 @@ class Collection:
         lacks_it = own_site is not None and own_site.number in request.lacking
         self.lateness.note_subscriber(peer.name, lacks_it)
         reply = self._publisher.subscribe(peer, request)
-        reply.retirements = Retirements(retired_s=self.polls.retired_s())
+        reply.omissions = Retirements(retired_s=self.polls.retired_s())
         reply.walls = self.time.own_walls()
         reply.sure_of = self.lateness.sure_of(request.lacking) if self.is_ready else None
         return reply

@@ -213,8 +213,8 @@ class Upstream:
         intake, site = self._intake, self._only_site
         walls = {n: span for n, span in reply.walls.items() if site in (None, n)}
         intake.time.take(walls, asked_at, is_own=site is not None)
-        if site is None and reply.retirements:
-            intake.polls.take_retirements(reply.retirements)
+        if site is None and reply.omissions:
+            intake.polls.take_retirements(reply.omissions)
         if site is None and is_whole and reply.sure_of is not None:
             reached = dict.fromkeys(request.lacking, 0) | {o.site: o.revision for o in reply.offers}
             intake.lateness.reached[self.publisher] = Reached(asked_at, reached, set(reply.sure_of))
