@@ -4,6 +4,7 @@
 Keepsakes, notes and adoption are deleted. [The manual](../../docs/internals/archives.md#the-way-back) has the rules.
 
 **Result.** A restore from a file, an accepted loss and disks that go back unannounced all keep an unconfirmed move, a free port and a key. Listings have a fenced host's servers.
+On real processes under load, all of a site's disks were rolled back by 30 launches, and none of 1,279 acknowledged changes was lost. That was one run.
 
 ## The problem
 

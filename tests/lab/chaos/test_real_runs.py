@@ -198,24 +198,27 @@ def test_a_load_of_the_family_a_reserve_and_tokens_are_checked_through_a_cut(
 
 @pytest.mark.slow
 def test_a_real_loss_of_writes_is_caught(make_real_fleet, tmp_path):
-    """No replica can know that every disk of its site went back across a reboot."""
+    """Every disk of a site goes back across a reboot, and so does its archive."""
     fleet = make_real_fleet(**SMALL)
     lab = fleet.lab
     nodes = [node["name"] for node in lab.cluster["sites"][0]["nodes"]]
     record = lab.folder.data_dir("site-001/agent") / "guests.jsonl"
 
     def roll_back_every_disk() -> None:
-        lab.pause(*nodes)
-        for node in nodes:
-            shutil.copytree(lab.folder.data_dir(node), tmp_path / node)
-        lab.resume(*nodes)
+        folders = {node: lab.folder.data_dir(node) for node in nodes}
+        folders["site-001/agent"] = record.with_name(".seen")
+        lab.pause(*folders)
+        for name, folder in folders.items():
+            shutil.copytree(folder, tmp_path / name)
+        lab.resume(*folders)
         boots = record.read_text().count("spawning")
         eventually(lambda: record.read_text().count("spawning") > boots + 30)
-        lab.kill(*nodes)
-        for node in nodes:
-            shutil.rmtree(lab.folder.data_dir(node))
-            shutil.copytree(tmp_path / node, lab.folder.data_dir(node))
+        lab.kill(*folders)
+        for name, folder in folders.items():
+            shutil.rmtree(folder)
+            shutil.copytree(tmp_path / name, folder)
         lab.start(*nodes, rebooted=True)
+        lab.start("site-001/agent")
         fleet.wait_until_healthy()
 
     verdict = under_load(lab.folder.path, roll_back_every_disk, refills_hosts=False)
