@@ -62,3 +62,5 @@ With 99 disks of 100 at 1.5 s a sync, the first boot waited 17 s, and now waits 
 4. An agent's report is archived with the next piece. A server that became ACTIVE in the last 2 s, on a host that is then fenced, comes back as a failed boot.
 5. A replay changes the state under a running process. Duties start afresh, but other tasks of the leader may read before it and write after it. One exchange about ports did, and lost a port until it compared epochs. Others have only been tried in the simulator.
 6. The swap copies the whole state in one step at each replica, as any new epoch does.
+7. A life's last half a sync and 7% of bytecodes with an agent on each host. A removal could wait longer for a call that the archives get anyway, at the price of a later 404.
+8. `verification/record` still judges a restored site by weaker checks, which a replay should let it drop.

@@ -27,6 +27,7 @@ from skerry.compute.site.host_admin import HostAdmin
 from skerry.mapper import replace
 from skerry.models.archives import ArchiveHold
 from skerry.models.hosts import Claim, Host, Hypervisor
+from skerry.models.operations import DEPART, RECEIVE
 from skerry.models.servers import Server
 from skerry.models.size import Size
 from skerry.operator.repair import backups
@@ -181,6 +182,9 @@ class GuestsScenario:
             for guest in self._hypervisor.guests(host.name):
                 if not store.row(Claim, host.name, guest.server_id):
                     raise Violation("every guest has its claim", f"{guest} on {host.name}")
+                is_moving = guest.power == "paused" and guest.operation in (DEPART, RECEIVE)
+                if is_moving and self._fleet.agent(SITE).program.archive.files:
+                    raise Violation("progress: no live migration leaves a guest paused", str(guest))
         for server in store.query(Server):
             if server.task:
                 raise Violation("progress: every task ends", str(server))
