@@ -90,6 +90,10 @@ With 250 logs and the same rate, a site's three nodes spent 10 to 12 ms a second
 With 50,000 projects in one simulated region, each with a user and a role, a site stores 40 MB of records, and a trustee 52 MB more. That trustee's node started in 0.5 s of CPU, and took 137 MB for its store.
 The region's node stores 155 MB, took 257, and needed 5.2 s of CPU to start and go through its ledgers. Each is one run.
 
+On 5,000 real sites, in one run on crowded machines, 22 projects a second still cost 78 cores at region nodes, about 90 at sites, and 280 MB a second. **So the target of 100 is not met.**
+Each change crossed every way of the grid at once, with a commit at each region. While over eight logs are changing, a region now waits for the beat too.
+With 25 simulated regions and 20 projects a second, that took a region from 31 ms and 22 kB to 27 and 16, in one run each. It has not run at full size.
+
 ## What it costs
 
 - A change needs three of five trustees, where half of the keepers or any other region would do. Two sites of four that fail within 20 s of each other stop it.
@@ -119,6 +123,7 @@ The region's node stores 155 MB, took 257, and needed 5.2 s of CPU to start and 
 
 ## What is left
 
+- A region commits each of its 30 ways' answers apart, and keeps every log. One commit for each step of the beat is the next thing to try.
 - In a fleet of one region with three dead trustees, no access can be ended until one returns or they are retired. A revocation could overtake the queue as the map does, but a disabling could not.
 - Ready-made rows would save a site about 6 ms a second at 100 projects a second. Any change of the directory also makes a node check each cached token again.
 - A copy that is sealed during a recount names no trustees. So a second loss while a dead site holds that recount up leaves the directory waiting for that site.

@@ -62,8 +62,11 @@ def test_no_ending_waits_behind_a_tenants_images(wide, unpaced, monkeypatch):
     wide.world.run_for(3)
     monkeypatch.setattr(End, "_transmit", End._transmit)
     Wan(wide.world, 0.01)
-    # A site whose region lags also reads the home, and would keep up with five at a time.
-    register_images(bulky, 150, at_once=15)
+    # The trustees' links pace the writer, so only a site that was away has a backlog.
+    wide.cut("site-008")
+    register_images(bulky, 150)
+    wide.heal()
+    wide.world.run_for(2)
     disable(wide.admin, disabled)
     wide.admin.delete(f"{V3}/users/{deleted.user_id}").expect(204)
     revoked.delete(f"{V3}/auth/tokens", {"x-subject-token": revoked.token}).expect(204)

@@ -83,7 +83,7 @@ class Stamps:
         """As ages, and without the sheets."""
         now = self._now()
         since = now - BOUND_MS / 1000
-        kept = self._stamps.items()
+        kept = ((each, some) for each, some in self._stamps.items() if some and some[-1][0] > since)
         return {each: [(now - at, end) for at, end in some if at > since] for each, some in kept}
 
     async def await_news(self, timeout_s: float) -> None:

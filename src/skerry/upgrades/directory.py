@@ -41,6 +41,9 @@ class _ReplacedEntry(Record, kw_only=True, frozen=True):
     origin: int
     sequence: int
     replaced_at: int
+    kind: str
+    key: bytes
+    body: bytes | None
 
 
 @model("directory_purge", home="any", key=("origin",))

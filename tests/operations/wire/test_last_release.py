@@ -19,10 +19,14 @@ from tests.operations.wire import shapes
 from tests.operations.wire.differences import differences
 
 HARMLESS_FROM_OLD = {
+    # 0.8.0 always sends False there, which is what this release must read of it.
+    "Cursor.knows_gate: is given sets_aside",
     # Both are a list of two texts, until a site has name servers after the upgrade.
     "reply outlines.networks: Network is unknown",
 }
 HARMLESS_FROM_NEW = {
+    # 0.8.0 never reads it.
+    "Cursor.sets_aside: is given knows_gate",
     # No port is promised, and no site has name servers, until the upgrade has ended.
     "request compute.change_port.1: PromisePorts is unknown",
     "request compute.change_port.1: EndPromises is unknown",
@@ -45,6 +49,15 @@ NO_LONGER_SERVED = {
     *("images.note_try", "images.forget_try", "images.saw_no_try"),
     # An agent sends these only for hosts that its welcome names, and none does.
     *("agent.give_back", "agent.tell_deletes"),
+    # Each is one of several ways to confirm a change, and the home's own still works.
+    *("directory.can_spread", "directory.confirmed", "directory.copied_to"),
+    # An old site then lacks a dead home's last changes, so sites are upgraded first.
+    "directory.pass_on",
+    # Only a group that 0.6.0 has lately led, or that does not use 0.8.0's format, asks these.
+    *("directory.new_kinds_after", "directory.passed_over", "directory.reread"),
+    "deposits.can_deposit",
+    # An old index node then gets no marks or notices from this one, so it lists all or refuses.
+    *("listing.mark_sites", "listing.recall_notices"),
     # Only a node that runs beside 0.7.0 or older asks these.
     *("directory.signs_logins", "listing.wall", "listing.witness"),
     *("networks.plan", "networks.shares"),
