@@ -54,3 +54,5 @@ Both need fewer commits, or Raft's steady state in C.
 - **A boot's report now waits 100 ms for a client's commit, not 10,** at a site that writes over 16 entries a second. At 7 lives a second in the simulator, that took a life from 56,800 bytecodes, 11.2 syncs and 47.6 wake-ups
   to 53,800, 9.5 and 42.1. The site's own nodes have 43,300 and 32.3 of those. A server shows as `ACTIVE` up to 90 ms later there. It does nothing for a lone life, so the ceilings stay.
 - **Commit reports on a majority only.** That breaks what lets a site resume with a dead machine, so it was not tried.
+
+Writing a tenant's audit entries 5 s after the reply, and not 1, would save a lone life 2.5 wake-ups and 300 bytecodes. That weakens a promise, so it was not kept. Taking a call's reply before rarer frames saved 80 bytecodes.

@@ -3,6 +3,35 @@
 **Decision.** New work waits in one queue, with a lane for each project and kind of call (`runtime/door.py`). Only a lane that exceeds its share is refused, and its commonest requests are refused before they are parsed.
 That replaces the refused share, the window and the rules for a standing queue. Turns, markers and [pacing](charges.md) stay, as the conditions on which a lane is served.
 
+**Result.** A site at five times its capacity no longer collapses, and recovers at once. But on the bench it kept 36 to 52% of its launches, against a target of 80.
+A starved fleet, a leader's death at a full site and a storm of cold clients are no better than in 0.8.0, and some of their figures are worse.
+
+## Against 0.8.0
+
+`8255d305` and 0.8.0 took turns on a machine of 32 cores, three runs each, with these four loads side by side on separate cores. Its host made the cores wait 63, 49 and 1 s in 0.8.0's runs, and 157 and 59 s in the first two others.
+
+| | 0.8.0 | Now | Target |
+|---|---|---|---|
+| One site at 5x: good launches a second, where 1x is 500 | 0; 0; 0 | 190; 182; 263 | 400 |
+| A 429's p50 there, ms | 8,557; 8,387; 5,309 | 65; 64; 51 | |
+| Its p99 | 10,590; 10,776; 8,798 | 2,740; 2,718; 509 | 100 |
+| Calls served from 4 s after the load fell, % | 2; 0; 28 | 99.0; 99.6; 100 | 99.9 from 2 s |
+| 429s a second at 1x | 738; 20; 0 | 130; 0; 0 | |
+| 18 sites that need 3.3 to 4.7 cores get 2: calls served, % | 54; 23; 66 | 54; 51; 65 | 90 |
+| Their launches, % | 32; 7; 42 | 24; 21; 39 | 65 |
+| Their 429s' p99, s | 4.3; 5.1; 2.9 | **9.1; 9.7; 9.0** | |
+| Their elections | 1; 0; 3 | 0; 0; 0 | 0 |
+| 429s after a leader's death, at 350 launches a second | 4,843; 4,049; 1,398 | **12,070; 4,765; 8,612** | |
+| The same at 400 | 2,844; 11,909; 2,193 | **3,605; 14,684; 10,082** | |
+| Of 9,000 cold clients, those that got in | 5,437; 4,502; 9,000 | 6,352; 6,499; 7,117 | all in 30 s |
+| The p99 of an open connection's reads meanwhile, ms | 9,803; 159; 122 | 232; 259; 248 | |
+
+We did not keep whether two nodes could hold those rates there, and status calls can now be refused, which may explain the rise. On another machine, in one run each, the site at 5x kept 715 launches a second.
+There a leader's death refused nothing at 150, 250 and 350, and 1,200 calls at 400. A change of leader has since excused the queue for 3 s, which was not timed by itself.
+One project's flood of 17,600 calls a second got none of the others' refused. Their launch p99 was 312 ms in its first second, and 31 from its third.
+
+`verification/one_machine` gave no verdict, as we ended its one run at 400 s.
+
 ## The problem
 
 At five times its capacity, a site's good launches fell from 481 a second to 9, and it stayed down after the load had gone. On 300 real sites [the hottest did so for 50 s](time-at-full-size.md).
@@ -58,3 +87,13 @@ A project is now paced only while it has had a third of all projects' use over t
 
 They keep their own queue, which links between nodes share. It now begins one a turn when turns are slow, and the newest first once the oldest has waited 3 s. On 1,000 real sites, a starved node had spent 15% of its time on them.
 That change's gain has not been measured. A login takes a turn at the door, and its hash then waits in a queue that was already bounded.
+
+## What is left
+
+1. **A leader's death at a full site.** Find whether the two nodes have the CPU. If so, a lane that was overrun should be forgiven sooner, as its refused launches come back and keep it so.
+2. **Launches at 5x.** Refusing 28,000 calls a second is most of three cores' work on the bench. Refuse in native code, and give pages and status calls less while launches are refused.
+3. **A starved node's slow refusals.** Trace whether its waiting polls and deletes hold its clients' connections.
+4. **Cold clients.** The loops used about 73 s of CPU and the hashes 58, on three cores, so 30 s needs less work and not another order. Each node hashes each password anew, and two hashing threads take two thirds of its core.
+   Newest-first handshakes did not lower the attempts that got no answer by much.
+5. **A leader does not slow its followers.** Each keeps 48 writes in flight however late the leader is.
+6. **Calls from other sites** to a late node are still refused by chance (`Strain.shed_share`), outside the door.
