@@ -20,7 +20,7 @@ LABELS = count()
 @pytest.fixture(scope="module")
 def fleet() -> Iterator[Fleet]:
     with World(seed=1) as world:
-        yield Fleet(world, Layout(sites=1, host_vcpus=256)).start()
+        yield Fleet(world, Layout(sites=1, hosts=3, host_vcpus=256)).start()
 
 
 @pytest.fixture(scope="module")
