@@ -3,7 +3,7 @@
 **Decision.** A hub of one or two servers keeps one more ordinary Raft replica inside a node process of its parent. For one server it is a learner that every commit awaits, and for two it is the third voter.
 A site of three nodes and few hosts seats its parent's nodes as witnesses. [The manual](../../docs/internals/hubs.md) has the rules, and [the guarantees](../../docs/guarantees.md#hubs) what each size survives.
 
-**Result.** A launch at a hub of one costs one round trip to its parent and 5 ms. At the other sizes it costs what it does anywhere. A parent needs no new process.
+**Result.** A launch at a hub of one costs one round trip to its parent and 5 to 9 ms. At the other sizes it costs what it does anywhere. A parent needs no new process.
 
 ## The problem
 
@@ -22,19 +22,19 @@ Only the last was built.
 
 ## Costs
 
-One run of `python -m benchmarks.hubs --launches 120 --seconds 15`, on three cores of a machine that was busy with other work, with no loss and an empty directory. It has no agents in it.
+Two runs of `python -m benchmarks.hubs --launches 120 --seconds 15`, on three cores of a machine that was busy with other work, with no loss and an empty directory. It counts no agents. The second run, in brackets, shared its cores.
 
 | Site | Idle CPU of its nodes, ms a second | MB | Round trip to its parent, ms | Launch p50; p99, ms |
 |---|---|---|---|---|
-| A large site, before and after the hubs were added elsewhere | 10.8; 10.2 | 211; 212 | | |
-| The parent of 8 hubs of one, 4 of two and 4 of three | 24.8 | 215 | | 3.0; 4.2 |
-| One server | 4.9 | 73 | 25 | 29.7; 58.7 |
-| One server, cut | | | | 2.3; 4.4 |
-| Two servers | 8.3 | 143 | 37 | 2.9; 3.9 |
-| Two servers, one dead | | | 37 | 40.8; 41.9 |
-| Three servers | 11.0 | 212 | 31 | 2.8; 4.2 |
+| A large site, before and after the hubs were added elsewhere | 10.8; 10.2 (9.5; 9.4) | 211; 212 | | |
+| The parent of 8 hubs of one, 4 of two and 4 of three | 24.8 (21.7) | 215 | | 3.0; 4.2 (5.7; 12.9) |
+| One server | 4.9 (4.7) | 73 | 25 | 29.7; 58.7 (33.6; 41.8) |
+| One server, cut | | | | 2.3; 4.4 (4.2; 10.0) |
+| Two servers | 8.3 (7.3) | 143 | 37 | 2.9; 3.9 (4.2; 11.3) |
+| Two servers, one dead | | | 37 | 40.8; 41.9 (43.5; 48.4) |
+| Three servers | 11.0 (9.9) | 212 | 31 | 2.8; 4.2 (3.8; 10.6) |
 
-So a hub costs its parent about 0.9 ms a second, and 5,000 idle sites of that mix would use about 42 cores in their nodes, before what a large fleet adds. The counted costs of a site that is no hub did not move by over 0.4%.
+So a hub costs its parent about 0.9 ms a second, and 5,000 idle sites of that mix would use about 42 cores in their nodes, before what a large fleet adds. A site that is no hub stayed under its counted ceilings.
 
 **A large directory is the real cost.** A far replica is a whole copy of its hub. One of 300,000 keys, about as large as the directory of 50,000 projects, took 102 MB, and 0.48 to 0.60 s to load in three tries.
 That is 1.2 GB at a parent of 12 such hubs, and the load stops that node's event loop for nearly an election's timeout. It happens when a far replica opens or takes a snapshot. Each change of the directory also crosses to the parent once for each hub.
@@ -62,6 +62,11 @@ Two servers are never all the voters, even at the founding. One could add the fa
 
 Seating every live host of a large site was not built. Each seat is 1.4 polls a second, so 40 seats would add about 95 messages a second to each idle site. It should ride on the agents' sessions first.
 
+## Checks
+
+`verification/record` ran twice with `--profile hubs` and twice with `hub_disks`, for 130,000 calls in all, on cores that were mostly too busy for it to judge timing. Its one violation was
+[the known false alarm](../bugs/checker-misses-a-lists-silent-sites.md), as far as could be told, for a cut large site's aggregates. About 160 seeds of `hubs` found one bug of hubs.
+
 ## Wrong guesses
 
 - I took the region's note of a site's revision for enough against a disk that went back after a payment. It lags by 2 s, and [quota was exceeded](../bugs/lone-hub-spent-what-it-had-paid.md).
@@ -77,4 +82,5 @@ Seating every live host of a large site was not built. Each seat is 1.4 polls a 
 3. **Keep the directory out of far replicas,** or load them in slices. A keeper needs no tables at all: it could store the hub's snapshots and entries unread.
 4. A hub of one that reboots while its whole parent is silent serves at once, also when its region then shows that it lost writes. It could wait for the parent in that case.
 5. A hub of one cannot grow, and no site can become a hub or cease to be one.
-6. The guests of a hub of two could start in a cut if both hosts' archives agree.
+6. A vouch that accepts a loss was once seen to wait for witnesses whose agents ran. A likely cause is that they had been told of a later set, and an unseated host polls only a leader.
+7. The guests of a hub of two could start in a cut if both hosts' archives agree.
