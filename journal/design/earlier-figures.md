@@ -228,3 +228,31 @@ Six of its machines lost power, froze or were partitioned, alone and together.
 
 `verification/one_machine`, with 40 sites on 32 cores and 21% of the CPU idle, found no violation in 1,697,259 calls and 74 faults. It
 [failed on this machine when that was busier](check-of-0.5.0.md#the-large-lab), with calls that were refused and none that was wrong.
+
+## Listings in simulation
+
+The table is simulated, with the product's listing and network code under the peak load, round trips of 20-250 ms and 1%
+loss. Latency and age are the network's alone. CPU time is real, on an overloaded 32-core AMD EPYC, where the same work
+varied by up to twice. Each column is one run of `python -m experiments.listing.compare full --no-probes`, with
+`--base 0.1 --seconds 12 --seed 53` and with `--sites 1000 --base 0.01 --seconds 3 --seed 57`.
+
+| | 300 sites | 1,000 sites |
+|---|---|---|
+| First page, p50 / p99 | 27 / 77 ms | 41 / 112 ms |
+| Age, p50 / p99 / greatest | 807 / 1,375 / 1,989 ms | 955 / 1,388 / 1,585 ms |
+| Cores: idle / changes alone / with the pages | 0.6 / 3.6 / 7.5 | 2.2 / 11.7 / 27.8 |
+| WAN traffic for each site: changes alone / with the pages | 294 / 618 kbit/s | 278 / 567 kbit/s |
+
+At 100 sites a full page of 100 takes 7.2 kB of the WAN, and one of 1,000 takes 62 kB and a median of 121 ms
+(`python -m experiments.listing.page_wire --seed 62`).
+
+| Case | Oldest rows | Command |
+|---|---|---|
+| One or both of a region's index nodes are killed or frozen, among 72 simulated sites | 3.0 s | `python -m experiments.listing.takeover 54` |
+| A tenant launches 4,000 or 15,000 similar servers with 30 metadata keys, on six real sites with 1% loss, two runs | Its own 3.4 or 4.0 s; another tenant's 1.1 s | `python benchmarks/burst.py 4000 15000`, in the lab that it names |
+| It launches 4,000 with no two values alike, simulated | Its own 10 s; another's 1.2 s | `python -m experiments.listing.burst 4000 --distinct --seed 72` |
+| Every tenant launches at once, 93,000 servers in 7.3 s at 40 simulated sites | 3.9 s | `python -m experiments.listing.fill --seed 71` |
+
+An unfiltered page costs an index node the same in any project. A filter that matches little reads the whole project, in
+slices of a millisecond. A new order is built at its first use and brought up to date when it is read, and a node keeps
+three for each project. `python -m experiments.listing.page_cost` measures each kind.
