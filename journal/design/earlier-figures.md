@@ -256,3 +256,16 @@ At 100 sites a full page of 100 takes 7.2 kB of the WAN, and one of 1,000 takes 
 An unfiltered page costs an index node the same in any project. A filter that matches little reads the whole project, in
 slices of a millisecond. A new order is built at its first use and brought up to date when it is read, and a node keeps
 three for each project. `python -m experiments.listing.page_cost` measures each kind.
+
+## The store beside etcd
+
+These figures were measured with the store's tables in Python, and not repeated with the native module. They are from
+32-core AMD EPYC virtual machines, with mutual TLS and synced writes. [experiments/etcd](../../experiments/etcd/README.md)
+and [experiments/storage](../../experiments/storage/README.md) have the commands, and a range covers all runs.
+
+| | Skerry | etcd 3.4.16 |
+|---|---|---|
+| Cores for a site at 27 writes and 67 reads a second, three runs | 0.06, with its load generator | 0.25-0.26 |
+| Write p99 in those runs | 1.7-1.8 ms | 2.8-3.3 ms |
+| Longest wait for a write when the leader is killed; paused (worst of 20) | 190 ms; 887 ms | |
+| Memory and restart time with 600,000 keys of 190 bytes | 267-303 MB, 1.2-1.7 s | |
