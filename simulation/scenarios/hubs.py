@@ -7,7 +7,7 @@ place, each commit that awaits its keeper is looked for on that keeper's drive.
 
 from collections import Counter
 from dataclasses import replace
-from typing import ClassVar
+from typing import Any, ClassVar
 
 from simulation.checks import Violation
 from simulation.faults import KINDS, Storm, Target
@@ -109,12 +109,16 @@ class HubsScenario(FleetScenario):
         parent = storm.chance.choice(self.fleet.sites[:LARGE_SITES])
         storm.note("give %s the parent %s", hub, parent)
 
-        def insist(last: Pending[dict[str, str]] | None = None) -> None:
-            if last is None or last.error:
-                work = set_parent(self._desk.crew(lambda _: None), [hub], parent)
-                self.fleet.operator.begin(work).then(insist)
+        operator, crew = self.fleet.operator, self._desk.crew(lambda _: None)
 
-        insist()
+        def publish_if_failed(last: Pending[Any]) -> None:
+            """The change is in the register by then. A repeat could undo a later one."""
+            if last.error:
+                self.world.after(
+                    1.0, lambda: operator.begin(crew.publish()).then(publish_if_failed)
+                )
+
+        operator.begin(set_parent(crew, [hub], parent)).then(publish_if_failed)
 
     def _run(self, desk: Desk) -> Counter[str]:
         self._desk = desk
