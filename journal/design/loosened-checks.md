@@ -132,6 +132,38 @@ These are looser than in 0.8.0, because the product changed:
 | A set's tombstones | Trimmed at the deletion | At the tidier's next look |
 | A bare token | Under 300 characters | Under 303 |
 
+## A fifth reading: replays, the gate at the trustees, and votes
+
+A model that wrote none of those three changes read the tests that they changed or deleted. It planted no bug.
+
+| Was looser | Now |
+|---|---|
+| The test that a revocation outlives its region in a half-upgraded fleet went with 0.6.0, and had no heir for 0.8.0. | It has one, and an ending hurries old sites again. |
+| No simulator seed had trustees' copies that were really gone, only doubted ones. | Half of those seeds do. |
+| A fence of one host gave up its archive if two others had any archive. Only a fence of two was tested. | No plain fence gives one up, and three hosts are a case. |
+| The simulator stopped counting a live migration's paused copies as running, after two seeds failed. That is right, but those copies were [a bug](check-of-0.9.0.md#replays-the-gate-at-the-trustees-and-votes) that nothing else flagged. | The bug is fixed, and a test covers it. A copy that is received may not run or replace the live one, and none takes over from one that runs. |
+
+These are looser than in 0.8.0, because the product changed:
+
+| Check or promise | In 0.8.0 | Now |
+|---|---|---|
+| A change of the directory | It needed half of the region's keepers, or another region. | It needs three of five trustees. With three dead it waits until one returns or is retired, and in a fleet of four, two sites may not stop at once. |
+| Ending access in a fleet of one region | It worked with three of six sites dead. | If those are trustees, it gets 504 and the token stays good. |
+| A dead region's last changes | They came from any site that had them. | They come only from a trustee or a region. During an upgrade, a site of 0.8.0 gets those that it missed only from a region. |
+| A revocation beside a busy site | It waited up to 4 s for that site. | Up to 2 s, and only for a trustee |
+| A restored site with a silent host | It served the other hosts' servers, and a fence was enough. | It serves none until that host is heard or its archive is given up. |
+| The rows of a host that is given up | They were `UNKNOWN`, and the simulator checked that. | They show as current, though that archive may have had later ones. |
+| Writes that only silent hosts saw, at a site that went on | Their servers were adopted. | Their guests are held with no record. |
+| The scale check of an index node | Its rows and lines met their targets, and its links were capped at 5.6 times the smallest fleet's. | Both are known misses, and the cap is 7.5. |
+| A split index on real processes | A lab's test and a recorded profile | Only the simulator, though fleets that 0.8.0 split stay so |
+
+These are accepted, with a cost:
+
+- The simulator's small page of a deposit rose from 300 to 3,000 bytes after `homes` seed 2 failed. A mark alone is over 800 bytes, so that seed showed a slow copy and no wrong answer.
+- `test_lagging_copies.py` runs only without the gate. Over a dozen tests of restores run only without archives, as they judge the comparison with guests.
+- In `tests/compute`, a fence gives the host's archive up unless the test says otherwise. So few tests try the plain fence that an operator types.
+- `verification/record` still gives a restored site its weaker checks. The replay would allow the full ones.
+
 ## Still wider than their promises
 
 - **The audit of networks** goes by time alone. It also excuses ports that changed at other sites, or while the restore's command ran. In three seeds with a site's restore, that was 7%, 27% and 37% of the items changed.
