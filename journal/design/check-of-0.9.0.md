@@ -114,3 +114,50 @@ These ran at `026e62b4`, on guards in namespaces and with no real guests. A guar
 Forged packets were dropped between hosts with keys, which `test_far_tunnels.py` checks for strangers only between hosts without.
 
 **Open at that commit:** if the guard's routing rule or route is deleted, or its link is set down, far traffic stops until the guard restarts. Nothing leaks. The guard looks only at whether the link exists.
+
+## Replays, the gate at the trustees, and votes
+
+A model that wrote none of these changes ran them on real processes, on five cores with a median of at most 3% idle. So the runs judge answers, and not times. Its own clients are not in the repository.
+
+| Found | State |
+|---|---|
+| After all of a site's nodes' disks went back, a read that was waiting for the leader got 404 for a live server. It happened every time, in 0.8.0 too. | Fixed in `0c301956`. Four rollbacks at `96d4a127` gave none. |
+| A plain fence gave up the only current archive if two other hosts had old ones, so an acknowledged server lost its record. Shown in the simulator. | Fixed in `467cdd78` |
+| A replay dropped a live migration that was under way, and left its guest paused. | Fixed in `96d4a127`. Four replays among 487 moves left none. |
+| A list showed a port as free after the launch that moved it had got 202. | Fixed in `9059e8a5` |
+| With new regions dead, a site of 0.8.0 lacked their last changes. One that had been cut honoured ended access. | `f5712b44` hurries connected old sites before an ending's answer. The rest stays, so sites are upgraded first. |
+| With three trustees dead, a fleet of one region ends no access. 0.8.0 did. | It stays, and the guarantees say so. |
+| A site that was cut for 10 s, and whose regions then all died, never asked the trustees after its heal. In 120 simulated seconds its detours took all 126 permits, and 2,892 questions to trustees got none. | **Open at `002de85b`** |
+
+### Recorded runs
+
+All had `--pace .3`.
+
+| Commit | Seed | Options | Calls | Verdict |
+|---|---|---|---|---|
+| `608cd0aa` | 92101 | `index` | 29,097 | Held |
+| `ae88fdd6` | 92102 | `region_restore` | 27,906 | Held |
+| `ae88fdd6` | 92103 | `homes`, 3 regions and a new one | 21,739 | **Broken:** the port above, six times, and two 401s |
+| `ae88fdd6` | 92104 | `vouches` | 27,375 | Held |
+| `c9e41167` | 92105 | `hosts_restore`, 4 sites, `--hosts 6` | 24,698 | **Broken:** the port, and a network that was deleted while in use |
+| `1fd82a82` | 92106 | `all`, 4 sites, `--hosts 6` | 30,429 | **Broken:** one list with an old, deleted aggregate |
+| `1fd82a82` | 92103 | `homes` as above, after the port's fix | 32,701 | Held |
+| `002de85b` | 92108 | `site_restore`, 4 sites | 28,834 | Held |
+
+Three of those findings seem to be the checker's, which was left as it is. Each can fail a later run.
+
+- The 401s were of one tenant's token, made during its region's retirement, whose key was then withdrawn. The manual ends the tokens that a retired region signed. The record does not show who signed it.
+- The network was deleted under a launch whose address had yet to come. The manual lets that server go to ERROR.
+- The aggregate's site was cut, so its row came from its region. The API counts such sites in a header, but the client records that header only beside an age, which this list lacks.
+
+### Other runs
+
+| Commit | Seed | Run | Verdict |
+|---|---|---|---|
+| `390087fd`, `1fd82a82` | 7, 8 | An upgrade from 0.8.0 in three steps, once with sites first and once with a region. One tenant churned at its limit at five sites, beside pollers and new projects. | Held. None of its 2,300 403s was false, and it then filled its quota exactly. |
+| `390087fd`, `ae88fdd6`, `d0ecf7f3` | 21, 22, 23 | Twenty pollers, 1 to 29 s apart, under cuts, frozen and restarted voters, and a new region. Seed 22 began on 0.8.0. | No poller missed a change. |
+| Drafts, `c9e41167`, `002de85b` | 11, 12, 14, 15, 16 | A site went back from a file, by its disks or from no data, also twice in a row, in a cut, with dying leaders, and with silent, fenced or rolled-back hosts. Seed 14 went back to disks of 0.8.0. | Held but for the 404, which the last commit did not give. |
+| A draft, `002de85b` | 31, 32 | Access ended in four ways, and the regions died at the answer with up to two sites. Their disks then went back, or they were restored. | Held but for the healed site. |
+| `ae88fdd6`, `eb2115f6` | | Both regions were restored from backups of 0.8.0 after an upgrade. | Held |
+
+One run restarted a whole upgraded site on 0.8.0 by mistake, after a rollback. That site started, and its books went wrong. The manual says that there is no way back, but 0.8.0 cannot refuse to go.

@@ -151,6 +151,7 @@ These are looser than in 0.8.0, because the product changed:
 | Ending access in a fleet of one region | It worked with three of six sites dead. | If those are trustees, it gets 504 and the token stays good. |
 | A dead region's last changes | They came from any site that had them. | They come only from a trustee or a region. During an upgrade, a site of 0.8.0 gets those that it missed only from a region. |
 | A revocation beside a busy site | It waited up to 4 s for that site. | Up to 2 s, and only for a trustee |
+| An ending, in the table of waits | 7 to 9 round trips once the others are found silent, and 17 to 19 as they fall silent | Two more for most rows, as the home asks the trustees for its lease. Only the worst rows were run again at 100 sites. |
 | A restored site with a silent host | It served the other hosts' servers, and a fence was enough. | It serves none until that host is heard or its archive is given up. |
 | The rows of a host that is given up | They were `UNKNOWN`, and the simulator checked that. | They show as current, though that archive may have had later ones. |
 | Writes that only silent hosts saw, at a site that went on | Their servers were adopted. | Their guests are held with no record. |
@@ -162,6 +163,7 @@ These are accepted, with a cost:
 - The simulator's small page of a deposit rose from 300 to 3,000 bytes after `homes` seed 2 failed. A mark alone is over 800 bytes, so that seed showed a slow copy and no wrong answer.
 - `test_lagging_copies.py` runs only without the gate. Over a dozen tests of restores run only without archives, as they judge the comparison with guests.
 - In `tests/compute`, a fence gives the host's archive up unless the test says otherwise. So few tests try the plain fence that an operator types.
+- The scale check no longer counts the redial of a kept link, which an earlier stall broke, as a link that bursts opened.
 - `verification/record` still gives a restored site its weaker checks. The replay would allow the full ones.
 
 ## Still wider than their promises
