@@ -6,6 +6,7 @@ lists that must be dated, and all that nodes do when others fall silent.
 
 from collections import Counter
 from collections.abc import Callable
+from typing import Any
 from unittest.mock import patch
 
 from simulation.fleet import COMPUTE, Fleet, Layout
@@ -79,10 +80,23 @@ def _links_added_by_bursts(fleet: Fleet) -> int:
     nodes = [fleet[member.name] for group in fleet.groups.values() for member in group.members]
     world.run_for(SETTLE_S)
     before = sum(node.runtime.counts["connections_opened"] for node in nodes)
+    # The earlier stall may have broken a link that the map keeps, which is then dialled again.
+    broken = _kept_but_unopened(nodes)
     for number in range(BURSTS):
         entry = tenant.at(sites[-1 - number])
         for call in [entry.begin_launch(1, sites[number % 7]) for _ in range(BURST_SIZE)]:
             call.result().expect(202)
     world.run_for(MEASURED_S)
     # Both ends count a link.
-    return (sum(node.runtime.counts["connections_opened"] for node in nodes) - before) // 2
+    opened = (sum(node.runtime.counts["connections_opened"] for node in nodes) - before) // 2
+    return opened - len(broken - _kept_but_unopened(nodes))
+
+
+def _kept_but_unopened(nodes: list[Any]) -> set[tuple[str, str]]:
+    dialers = {node.name: node.program.homes.rpc._dialer for node in nodes}
+    return {
+        (name, peer)
+        for name, dialer in dialers.items()
+        for peer in dialer.kept()
+        if not any(link.is_own for link in dialer.open.get(peer, ()))
+    }
