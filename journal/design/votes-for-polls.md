@@ -55,5 +55,6 @@ An old node's refusal of the unknown call counts as its vote, as it can vouch fo
 
 ## What is left
 
+- The simulator's fleet scenario did not catch a reader that notes no votes in five minutes of seeds, so that bug is not planted there. It needs a poller that changes index nodes just after a heal.
 - If most voters restart within 5 s, earlier polls list everything, or get 400 in a fleet that has forgotten deletions.
 - In a fleet of under nine such regions, a voter that keeps no index votes for whatever it is asked, so one slow index node can make polls long there.

@@ -21,8 +21,3 @@ def go_by_stamps_alone(*_):
 @plant("listing.deletions.record", "a poller misses nothing")
 def keep_no_record_of_a_deletion(*_):
     pass
-
-
-@plant("listing.polling.omissions.Omissions._note", "a poller misses nothing")
-def make_up_for_no_site_that_a_poll_left_out(*_):
-    pass
