@@ -1,7 +1,6 @@
 """Nova's `createImage`: a new image, which the server's host then fills with its root disk."""
 
 import asyncio
-from contextlib import suppress
 
 from skerry.api.compute.calls import Call
 from skerry.api.compute.fields import Fields, Metadata, Name
@@ -16,7 +15,7 @@ from skerry.compute.servers.lifecycle import allowed_step
 from skerry.directory.catalog import is_image_for
 from skerry.models.directory import Image
 from skerry.models.labels import require_filterable, require_removable, with_safe_keys
-from skerry.runtime.errors import Refused, SkerryError
+from skerry.runtime.errors import NotFound, OutcomeUnknown, Refused, SkerryError
 
 
 class NewSnapshot(Fields):
@@ -56,9 +55,16 @@ async def create(call: Call, sent: NewSnapshot) -> Response:
         image = await services.directory.images.create(caller, draft)
         try:
             await act(call, Snapshot(image.id))
-        except Refused:
-            with suppress(SkerryError):  # Its site then deletes it a little later.
+        except Refused as refusal:
+            try:
                 await services.directory.images.delete(caller, image.id)
+            except NotFound:
+                pass
+            except SkerryError:
+                raise OutcomeUnknown(
+                    f"No snapshot was begun: {refusal} Its image {image.id} stays until the "
+                    "server's site deletes it."
+                ) from None
             raise
     call.request.made = (image.id,)
     if call.version >= 45:
