@@ -1,6 +1,7 @@
 # Checking 0.9.0 from outside
 
-**Result.** The check of [hubs, pulled ports, the door and WireGuard](#hubs-pulled-ports-the-door-and-wireguard) found three losses and an exceeded quota at hubs of one, all now fixed.
+**Result.** The check of [replays, the gate and votes](#replays-the-gate-at-the-trustees-and-votes) found a loss, a false 404, ended access at a healed site, and four lesser faults.
+The check of [hubs, pulled ports, the door and WireGuard](#hubs-pulled-ports-the-door-and-wireguard) found three losses and an exceeded quota at hubs of one, all now fixed.
 In the earlier runs, none lost an acknowledged write, made a twin, passed a quota, gave a false 403, lacked an audit entry, understated an age, or honoured ended access for 5 s at a connected site.
 Those runs found two faults of service, both now fixed, and one that is open. One run failed for a known bug of the checker. A model that wrote none of the checked code ran them.
 
@@ -127,7 +128,7 @@ A model that wrote none of these changes ran them on real processes, on five cor
 | A list showed a port as free after the launch that moved it had got 202. | Fixed in `9059e8a5` |
 | With new regions dead, a site of 0.8.0 lacked their last changes. One that had been cut honoured ended access. | `f5712b44` hurries connected old sites before an ending's answer. The rest stays, so sites are upgraded first. |
 | With three trustees dead, a fleet of one region ends no access. 0.8.0 did. | It stays, and the guarantees say so. |
-| A site that was cut for 10 s, and whose regions then all died, never asked the trustees after its heal. In 120 simulated seconds its detours took all 126 permits, and 2,892 questions to trustees got none. | **Open at `002de85b`** |
+| A site that was cut for 10 s, and whose regions then all died, never asked the trustees after its heal. In 120 simulated seconds its detours took all 126 permits, and 2,892 questions to trustees got none. On real processes such a site honoured ended access. | **Open at `91c36337`.** Seeds 32 and 33 held with a draft that gives those questions a share of their own. |
 
 ### Recorded runs
 
