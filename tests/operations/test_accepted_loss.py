@@ -56,7 +56,8 @@ def test_a_region_that_is_vouched_for_says_whom_it_awaits(make_desk):
     absent = [f"{site}/node-{number}" for site in silent for number in (1, 2, 3)]
     desk.lab.kill(*nodes, *absent)
     desk.lab.start(*nodes[:2], rebooted=True)
-    assert desk.run("group", "vouch", region, "--yes")["unheard"] == silent
+    refusal = desk.refusal("group", "vouch", region, "--yes", "--wait", 20)
+    assert f"no answer from {some_of(silent)}" in refusal
 
     def status():
         return desk.attempt("group", "status", region).stdout
@@ -64,3 +65,4 @@ def test_a_region_that_is_vouched_for_says_whom_it_awaits(make_desk):
     eventually(lambda: f"To recover its deposits, it waits for {some_of(silent)}." in status())
     desk.lab.start(*absent)
     eventually(lambda: "To recover" not in status())
+    eventually(lambda: desk.fleet.new_tenant("since"))

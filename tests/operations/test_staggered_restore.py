@@ -86,7 +86,7 @@ def test_a_replica_that_restarts_in_the_middle_is_restored_with_the_others(desk,
     restore_with_one_late(desk, file, restart)
     desk.lab.start(agent)
 
-    assert names_at_every_node(tenant, server) == {"vm"}
+    assert eventually(lambda: names_at_every_node(tenant, server)) == {"vm"}
     assert all(list(desk.folder.data_dir(name).glob("before-restore-*")) for name in NODES)
 
 

@@ -8,7 +8,6 @@ from simulation.fleet.fleet import PASSWORD
 from skerry.directory import log
 from skerry.models.directory import Project
 from skerry.node.config import NodeConfig, load_config
-from skerry.runtime.errors import Unavailable
 from tests.lab.waiting import eventually
 from tests.operations.simulated import by_restore, either_way
 from tests.operations.test_confirmed_changes import (
@@ -75,7 +74,7 @@ def test_it_goes_on_when_the_regions_leader_dies_part_way(make_office, monkeypat
 
 
 @pytest.mark.slow
-def test_the_operator_trusts_a_real_site_that_alone_has_a_change(make_desk, tmp_path):
+def test_a_change_that_one_real_site_alone_stored_holds_up_no_restore(make_desk, tmp_path):
     desk = make_desk(sites=4, hosts=1)
     lab, fleet = desk.lab, desk.fleet
     housing = sorted(node["site"] for node in lab.cluster["regions"][0]["nodes"])
@@ -90,15 +89,14 @@ def test_the_operator_trusts_a_real_site_that_alone_has_a_change(make_desk, tmp_
     file = desk.run("group", "backup", REGION, "--to", tmp_path / "backups")["files"][REGION]
     lab.kill(*others)
     there.send("POST", PROJECTS, {"project": {"name": "late"}}).expect(504)
-    with pytest.raises(Unavailable, match=f"a change that {REGION} has not confirmed"):
-        has_it(there)
+    assert not has_it(there)
     lab.kill(*region)
     for name in region:
         shutil.rmtree(load_config(desk.folder.config(name), NodeConfig).data_dir)
     lab.start(*others, *region)
 
-    restore = ("group", "restore", REGION, file, "--yes")
-    assert "--trust" in desk.refusal(*restore, "--wait", 15)
-    admin.get(f"{PROJECTS}?name=late").expect(503)
-    desk.run(*restore, "--trust", plain)
-    eventually(lambda: has_it(admin))
+    assert desk.run("group", "restore", REGION, file, "--yes")["unheard"] == []
+    # It got 504, so the region may take it or not, but all must agree.
+    eventually(lambda: admin.send("POST", PROJECTS, {"project": {"name": "since"}}).expect(201))
+    eventually(lambda: there.get(f"{PROJECTS}?name=since").expect(200).json["projects"])
+    assert bool(has_it(there)) == bool(has_it(admin))
