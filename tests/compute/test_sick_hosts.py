@@ -8,6 +8,7 @@ import pytest
 from simulation.fleet.racks import add_rack
 from skerry.agent.driver import GuestFailure
 from skerry.agent.fake import Faults
+from skerry.compute.agents.reports import BUSY_REPORTS_WAIT_S
 from skerry.compute.site.standing import FIRST_REST_S, LONGEST_REST_S, MOST_BOOTS
 from skerry.compute.steps.books import MAX_TRIES
 from skerry.models.hosts import FAILING_AT, Claim, Host
@@ -135,6 +136,7 @@ def test_a_host_whose_boots_hang_gets_only_a_few(site, doomed, count):
     for _ in range(30 // count):
         site.tenant.launch(min_count=count).expect(202)
         site.world.run_for(0.1)
+    site.world.run_for(BUSY_REPORTS_WAIT_S)
     assert statuses(site) == {"BUILD": MOST_BOOTS, "ACTIVE": 30 - MOST_BOOTS}
 
 

@@ -147,8 +147,9 @@ def test_a_group_that_it_has_yet_to_take_back_keeps_its_site(fleet, monkeypatch)
         pass
     boot_member(there, new, availability_zone=CUT)
     restore_with_a_slow_directory(fleet, go_back, monkeypatch)
-    boot_member(here, old)
+    begin_member(here, old).result().expect(503)
     fleet.world.run_for(25)
+    boot_member(here, old)
     assert site_of(here, boot_member(here, new)) == CUT
 
 
