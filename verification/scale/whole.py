@@ -81,7 +81,7 @@ def _links_added_by_bursts(fleet: Fleet) -> int:
     world.run_for(SETTLE_S)
     before = sum(node.runtime.counts["connections_opened"] for node in nodes)
     # The earlier stall may have broken a link that the map keeps, which is then dialled again.
-    broken = _kept_but_unopened(nodes)
+    kept = _kept_links(nodes)
     for number in range(BURSTS):
         entry = tenant.at(sites[-1 - number])
         for call in [entry.begin_launch(1, sites[number % 7]) for _ in range(BURST_SIZE)]:
@@ -89,14 +89,15 @@ def _links_added_by_bursts(fleet: Fleet) -> int:
     world.run_for(MEASURED_S)
     # Both ends count a link.
     opened = (sum(node.runtime.counts["connections_opened"] for node in nodes) - before) // 2
-    return opened - len(broken - _kept_but_unopened(nodes))
+    mended = (count - kept.get(pair, count) for pair, count in _kept_links(nodes).items())
+    return opened - sum(count for count in mended if count > 0)
 
 
-def _kept_but_unopened(nodes: list[Any]) -> set[tuple[str, str]]:
+def _kept_links(nodes: list[Any]) -> dict[tuple[str, ...], int]:
+    """By pair: how many are open of the two that the map keeps."""
     dialers = {node.name: node.program.homes.rpc._dialer for node in nodes}
     return {
-        (name, peer)
+        tuple(sorted((name, peer))): min(2, len(dialer.open.get(peer, ())))
         for name, dialer in dialers.items()
         for peer in dialer.kept()
-        if not any(link.is_own for link in dialer.open.get(peer, ()))
     }
