@@ -186,3 +186,10 @@ These are accepted, with a cost:
 Seed 47 of `tests/compute/test_storm.py` drained a host 10 ms after its fence was lifted, before its agent had been heard. The refusal was right, and the test had passed only by its timing.
 It now accepts that refusal from a host that has been fenced, if the host is up within 5 s and a second drain succeeds. Its seeds and steps are the same.
 A second reader agreed that all three checks were wrong, and asked for these two narrower forms.
+
+## Checks that met live migration, the gate and the replay
+
+- The table of routes has a third host, as its servers had filled two and a move had no target.
+- The simulator's check of disks allows the paused copy of a live migration that a restore has interrupted.
+- Three tests on real processes expected what the gate and the replay have changed. A restored site is now awaited before it is read. A vouch with two silent trustees now waits and names them. A change that one site alone
+  has stored shows nowhere, and needs no `--trust`, which `test_going_back.py` still tries. These three have had no second reader.

@@ -1,8 +1,9 @@
 # Where the time goes at full size
 
-**Result.** At 300 sites and the whole peak, the launch p99 is 250 ms, or 3.6 times its limit. At 1,000 it is 1,451. In both, the slowest launches are at sites whose machines lacked CPU, and not waits for rights.
+**Result.** At the whole peak, the launch p99 is 250 ms at 300 sites, 459 at 1,000 and 889 at 5,000. The slowest launches are at sites whose machines lacked CPU, and not waits for rights.
+The index is the first thing to fail: it refuses 15% of polls at 1,000 sites, and most lists and polls at 5,000.
 
-**Decision.** Next come admission at a busy site, the index, and the links that launches open in a large fleet.
+**Decision.** Next come the index's cost for each row and poll, the dials that follow its refusals, and the directory's cost for each new project.
 
 ## Questions for many machines
 
@@ -207,3 +208,29 @@ The index now has 30 whole copies, a region shows only what its trustees have, a
 
 1. Do 1,000 sites with hubs carry the peak on 56 machines, where 44 were too few? Are polls and listings answered?
 2. If so, do 5,000 sites start, and what is their first bottleneck? They need about 128 machines for their memory.
+
+## 1,000 and 5,000 sites with the new index
+
+Each is one run of the stated peak with a giant at 9% spare, timed for 120 s, with 300 large sites and 6,700 projects. The other sites were hubs.
+
+| | 1,000 sites | 5,000 sites |
+|---|---|---|
+| Build; seed; machines of the fleet and the load | `ae88fdd6`; 9505; 56 and 8 | `905e9abd`; 9606; 120 and 10 |
+| Seconds until half of the machines had started; 90%; the last | 41; 42; 43 | 157; 159; 231 |
+| Cores when empty, without the index | about 18 | 75 to 90 |
+| A launch's p50; p99; p99.9, ms | 18.5; 459; 1,300 | 20.7; 889; 3,905 |
+| Each site's own p99: at half; at 90%; the last | 156; 412; 10,097 | 159; 561; 12,210 |
+| The wait for rights, p99: all; the giant | 106; 94 | 100; 124 |
+| Launches that failed | 7 of 240,175 | 24 of 236,978 |
+| Polls that were refused, % | 15 | 81, and 77 of listings |
+| How busy the index nodes' loops were, % | 72 to 90 | 93 to 98 |
+| Cores at the peak: site nodes; index nodes; other region nodes; agents | 95; 22; 13; 6 | 177; 26; 43; 8 |
+| Links of the median site node; region node; index node | 22; 107; 392 | 21; 178; 1,577 |
+
+1. **1,000 sites carry the peak's launches on 56 machines.** The slowest 1% spent 254 ms committing, 243 forwarding and 190 outside the handler. The machines' hosts took 14% of the CPU at the median, and 52% at the worst.
+2. **A cut still starts a storm, which ends by itself.** With a tenth of the 1,000 sites cut, the p99 elsewhere was 1,636 ms, dials reached 5,600 a second, and listings got 429 for 90 s. With a region lost the p99 was 424, and with an index node killed 1,054.
+3. **5,000 sites start, and the index is their first bottleneck.** Dials rose to 3,800 a second while it refused calls. 38% of the slowest launches were the load's own lateness.
+4. **The directory is the second.** Making 25 projects a second took about 100 cores of region nodes, and 320 MB a second of WAN.
+
+**The run at 5,000 is no valid figure.** Two of the ten loads could not finish their last check, which lists every server, and the report counts those as two wrong answers.
+A first try ended in its fill, as a large site that is numbered past 1,024 gets a default network of a /22. The second try had that changed to a /18 on its machines. The lab now numbers its hubs last.
