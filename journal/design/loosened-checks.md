@@ -193,3 +193,5 @@ A second reader agreed that all three checks were wrong, and asked for these two
 - The simulator's check of disks allows the paused copy of a live migration that a restore has interrupted.
 - Three tests on real processes expected what the gate and the replay have changed. A restored site is now awaited before it is read. A vouch with two silent trustees now waits and names them. A change that one site alone
   has stored shows nowhere, and needs no `--trust`, which `test_going_back.py` still tries. These three have had no second reader.
+- Three simulated tests changed too, also with no second reader. One waits for a boot's report, which may now wait 0.1 s for a commit. One allows a healed site a retry and a whole reading, 14 s, to drop a peer, which took 11 s where 10 were allowed.
+  In one, a restored region that cannot store its decisions refuses a launch, which is sent again afterwards.
