@@ -572,3 +572,4 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A passed-through NIC bypassed every filter](passed-through-nic-bypassed-filters.md)
 - [A slow upload never heard its refusal](refused-upload-lost-its-refusal.md)
 - [The console's faults in 0.8.0](console-faults-of-0.8.0.md)
+- [A healed site never asked the trustees](healed-site-never-asked-trustees.md)

@@ -24,7 +24,7 @@ A fleet of 1,000 real sites used 73 cores with nothing to do, and a burst of new
 | Digest | A site names its last question by a hash, and sends the cursors that have moved. It is told one age for all logs that it has, and the exceptions. A region reads and signs once for all sites that ask the same. |
 | Late logs (`feed.py`) | A log is late if no source has a recent stamp for it. One kind of detour replaces the stand-in, the warning, the way around and the search for survivors. |
 | A node that wakes | It asks three regions and its own leader's stamps, and at most three homes that those lack. It used to ask every region. |
-| Permits (`permits.py`) | 24 at once, then one a second. Detours, keepers, confirmations, leases and reads for a leader all draw on them. A prompt answer gives its permit back while few homes are silent. |
+| Permits (`permits.py`) | 24 at once, then one a second. Detours, keepers, confirmations, leases and reads for a leader all draw on them. A prompt answer gives its permit back while few homes are silent. Questions to trustees have first call on half of the rate. |
 | One dead home | Above 200 sites, a site that hears nearly every home asks nobody. Its region is already searching. |
 | A node that is short of CPU | It waits for its own group, and asks no witness. Each of its requests could start four more calls. |
 | Fixed bounds | What any region can answer is asked of the three nearest and one other. A change that ends access calls at most 50 sites of other regions, and not the whole fleet. |

@@ -13,6 +13,7 @@ from skerry.models.directory import Mark, OwnEntry
 from skerry.models.recovery import Trustees
 from skerry.recovery.deposits import trustee
 from skerry.runtime.errors import Unavailable
+from tests.directory.test_copies import create_project, name_homed_in
 from tests.directory.test_missed_changes import PATCH
 from tests.directory.test_restore import back_up_then_change_then_restore
 from tests.images.owner import new_image
@@ -154,6 +155,27 @@ def test_one_trustee_gives_a_healed_site_all_that_it_missed(make_fleet, monkeypa
     scene.run_for(2 * BOUND_S)
     assert scene.shown(scene.behind) == {"new"}
     assert scene.held(scene.behind).settled == scene.held(fleet.sites[-2]).settled
+
+
+@pytest.mark.parametrize("cut_s", [10, 60])
+@pytest.mark.parametrize("dead", [(), (3, 5)])
+def test_detours_to_dead_regions_leave_a_healed_site_permits_for_the_trustees(
+    make_fleet, cut_s, dead
+):
+    fleet = make_fleet(sites=6, regions=2, replicas=1, hosts=1)
+    fleet.world.run_for(25)
+    fleet.cut(behind := fleet.sites[4])
+    fleet.world.run_for(cut_s)
+    names = {name_homed_in(fleet, region, "a") for region in fleet.regions}
+    for name in sorted(names):
+        create_project(fleet.admin, name)
+    for group in (*fleet.regions, *(fleet.sites[each] for each in dead)):
+        for node in fleet.nodes(group):
+            node.kill()
+    fleet.heal()
+    fleet.world.run_for(3 * BOUND_S)
+    projects = fleet.admin.at(behind).get("/identity/v3/projects").expect(200).json["projects"]
+    assert names <= {project["name"] for project in projects}
 
 
 def test_a_site_that_was_half_way_through_a_backlog_gets_the_rest(make_fleet, monkeypatch):

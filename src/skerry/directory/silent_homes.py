@@ -73,6 +73,7 @@ class SilentHomes:
             while unheard := silent():
                 askers = len(topology.served_sites() if self._is_site else topology.regions())
                 every_s = max(askers / CALLS_A_TRUSTEE_PER_S, len(unheard) / HOMES_PER_S)
+                runtime.random.shuffle(unheard)  # The permits may not reach to the last.
                 for home in () if is_fed() else unheard:
                     turn = turns[home.name] if home.name in turns else runtime.random.random()
                     is_due, turns[home.name] = divmod(turn + ASK_EVERY_S / every_s, 1)
@@ -113,7 +114,7 @@ class SilentHomes:
             self._heard[home.name][site] = seated(page.trustees[:MOST_TRUSTEES])
             trip_s = homes.topology.round_trip_ms(homes.group, site) / 1000
             if is_refunded and self._now() - began_at < PATIENCE_S + PATIENCE_TRIPS * trip_s:
-                self._permits.give_back()
+                self._permits.give_back(of_sites=True)
             if page.mark and marks.is_genuine(homes, page.mark, home):
                 await self._take(site, cursor, page.mark, page)
 
