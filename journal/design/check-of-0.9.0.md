@@ -128,7 +128,7 @@ A model that wrote none of these changes ran them on real processes, on five cor
 | A list showed a port as free after the launch that moved it had got 202. | Fixed in `9059e8a5` |
 | With new regions dead, a site of 0.8.0 lacked their last changes. One that had been cut honoured ended access. | `f5712b44` hurries connected old sites before an ending's answer. The rest stays, so sites are upgraded first. |
 | With three trustees dead, a fleet of one region ends no access. 0.8.0 did. | It stays, and the guarantees say so. |
-| A site that was cut for 10 s, and whose regions then all died, never asked the trustees after its heal. In 120 simulated seconds its detours took all 126 permits, and 2,892 questions to trustees got none. On real processes such a site honoured ended access. | **Open at `91c36337`.** Seeds 32 and 33 held with a draft that gives those questions a share of their own. |
+| A site that was cut for 10 s, and whose regions then all died, never asked the trustees after its heal. In 120 simulated seconds its detours took all 126 permits, and 2,892 questions to trustees got none. On real processes such a site honoured ended access. | [Fixed](../bugs/healed-site-never-asked-trustees.md) in `2e58868d`. Seeds 32 and 33 held with its draft. |
 
 ### Recorded runs
 
