@@ -55,6 +55,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A down host's server showed its power](down-hosts-server-showed-its-power.md)
 - [A hub of one spent rights that it had paid away](lone-hub-spent-what-it-had-paid.md)
 - [A hub of one went on without writes that its parent had](hub-asked-too-few-for-its-log.md)
+- [A restore took the wrong end of a live migration](restore-took-the-wrong-end-of-a-live-move.md)
 - [A server that missed its hub's change of parent never came back](server-missed-the-far-voters-move.md)
 - [Slow commits showed a dead host's power past 20 s](slow-commits-showed-power.md)
 - [A drain ended well while unknown guests ran on its host](drain-passed-over-unknown-guests.md)

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from simulation.fleet.client import COMPUTE
 from skerry.agent.driver import GuestFailure
+from skerry.compute import claims
 from skerry.compute.steps import live
 from skerry.models import operations
 from skerry.models.servers import Server
@@ -34,9 +35,9 @@ def migrate(site, server_id, **fields):
     return site.admin.act(server_id, "os-migrateLive", ANY_HOST | fields)
 
 
-def run_until(site, server_id, stage):
+def run_until(site, server_id, stage, **fields):
     site.misbehave(boot_ms=500, change_ms=500, remove_ms=500)
-    migrate(site, server_id).expect(202)
+    migrate(site, server_id, **fields).expect(202)
     while site.store.get(Server, server_id).move.stage != stage.name:
         site.world.run_for(0.05)
 
@@ -182,6 +183,44 @@ def test_a_site_that_has_only_its_guests_to_go_by_keeps_the_copy_that_has_run(si
     site.world.run_for(15)
     site.admin.wait_for(server_id, "ACTIVE")
     assert (site.host_of(server_id), site.powers_of(server_id)[HOST_1]) == (HOST_1, "running")
+
+
+@pytest.mark.usefixtures("no_archives")
+@pytest.mark.parametrize("source", [HOST_1, HOST_2])
+@pytest.mark.parametrize("backed_up", ["before its launch", "at its source", "at its target"])
+def test_a_forgotten_moves_copy_never_replaces_its_running_source(site, source, backed_up):
+    (target,), backup = {HOST_1, HOST_2} - {source}, back_up(site)
+    first = target if backed_up == "at its target" else source
+    server_id = site.admin.boot(2, f"{site.name}:{first}")
+    if backed_up != "before its launch":
+        backup = back_up(site)
+    if first != source:
+        migrate(site, server_id, host=source).expect(202)
+        site.world.run_for(10)
+    run_until(site, server_id, live.DEPARTING, host=target)
+    for _ in range(2):
+        site.agent.kill()
+        restore(site, backup)
+        site.agent.start()
+        site.world.run_for(30)
+        assert site.powers_of(server_id) == {source: "running", target: "paused"}
+        if backed_up != "before its launch":
+            site.admin.wait_for(server_id, "ACTIVE")
+            assert site.host_of(server_id) == source
+
+
+def test_a_move_that_went_on_at_one_end_is_not_dropped_at_the_other(site, server_id, monkeypatch):
+    """A third host can show, between the two, that the replayed archive was short."""
+    run_until(site, server_id, live.ERASING)
+    site.agent.kill()
+    restore(site, back_up(site))
+    monkeypatch.setattr(
+        live, "has_lost_nothing_since", lambda reader, _: claims.is_unheard(reader, HOST_1)
+    )
+    site.agent.start()
+    site.world.run_for(30)
+    site.admin.wait_for(server_id, "ACTIVE")
+    assert site.powers_of(server_id) == {site.host_of(server_id): "running"} == {HOST_2: "running"}
 
 
 def test_what_cannot_move_is_refused_with_the_reason(site, server_id):

@@ -372,7 +372,7 @@ class Reconciler:
             attachments.release_stray(tx, claim.guest)
         # A server that was both made and moved since the backup has two unknown guests.
         twins = [] if server else _unknown_copies(tx, guest.server_id)
-        is_newest = server is None and all(g.generation <= guest.generation for _, g in twins)
+        is_newest = server is None and all(_rank(g) <= _rank(guest) for _, g in twins)
         if is_newest:
             self._set_aside(tx, twins)
         if is_newest and self._recover(tx, guest):
@@ -423,6 +423,8 @@ def _is_the_server(
     """Whether that guest, which is not given up, is newer than what the record has for it."""
     if claim and claim.guest and _is_superseded(reader, claim, claim.guest, guest):
         return False
+    if guest.operation is RECEIVE and server.power != "absent":
+        return False
     if guest.generation > server.generation:
         return True
     is_its_last_move = guest.operation is ARRIVE and guest.generation == server.generation
@@ -440,7 +442,14 @@ def _is_the_server(
         return True
     # An instruction that the guest may have obeyed since the restore is above any that is found.
     own = [each.guest for each in claims.claims_of(reader, server) if each.guest]
-    return all(each.generation < guest.generation for each in own)
+    if server.move:
+        return all(each.generation < guest.generation for each in own)
+    return all(_rank(each) < _rank(guest) for each in own)
+
+
+def _rank(guest: Guest) -> tuple[bool, int]:
+    """A live migration's copy has a later number than its source, which may have run on."""
+    return guest.operation is not RECEIVE, guest.generation
 
 
 def _fault_of(server: Server) -> str | None:

@@ -65,6 +65,8 @@ def outlasts_restores(reader: Reader, server: Server) -> bool:
     """If the site has lost none of its orders. To drop the move might leave its guest paused."""
     if server.task != TASK:
         return False
+    if not all(claims.is_unheard(reader, host) for host in claims.hosts_of(server)):
+        return True  # It has gone on at that end, whose claim now holds an order and not its guest.
     latest = max(claim.instructed_at for claim in claims.claims_of(reader, server))
     return has_lost_nothing_since(reader, latest)
 
