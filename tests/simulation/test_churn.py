@@ -6,7 +6,6 @@ from simulation.leaks.census import fleet_census
 from simulation.leaks.churn import Churn
 
 SMALL_LIMITS = {
-    "agent.deletes.MAX_UNSAVED": 4,
     "compute.idempotency.key_life.KEY_LIFE_S": 1.0,
     "compute.upkeep.ROUND_S": 1.0,
     "identity.tokens.MAX_CACHED_TOKENS": 8,
