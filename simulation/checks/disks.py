@@ -13,7 +13,7 @@ from skerry.agent.fake import FakeHypervisor
 from skerry.compute.servers.lifecycle import STEPS
 from skerry.mapper import replace
 from skerry.models.hosts import Guest
-from skerry.models.operations import DEPART, RECEIVE, SET_ASIDE, TAKE_OVER
+from skerry.models.operations import DEPART, RECEIVE, TAKE_OVER
 from skerry.models.size import Size
 
 ARRIVING = "resize_finish"
@@ -133,7 +133,7 @@ class Disks:
                 if wanted.power == "running" or host == self.live_host(wanted.server_id):
                     raise Violation("no guest runs twice", f"{wanted} on {host}")
             elif not (
-                wanted.task in (SET_ASIDE.code, STEPS["resize"].task)
+                (wanted.operation.sets_aside or wanted.task == STEPS["resize"].task)
                 and self._is_spare(host, wanted)
             ):
                 self._judge_quota(wanted)

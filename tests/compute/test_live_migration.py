@@ -203,7 +203,7 @@ def test_a_forgotten_moves_copy_never_replaces_its_running_source(site, source, 
         restore(site, backup)
         site.agent.start()
         site.world.run_for(30)
-        assert site.powers_of(server_id) == {source: "running", target: "paused"}
+        assert site.powers_of(server_id) == {source: "running", target: "stopped"}
         if backed_up != "before its launch":
             site.admin.wait_for(server_id, "ACTIVE")
             assert site.host_of(server_id) == source

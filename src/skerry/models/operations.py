@@ -37,6 +37,10 @@ class Operation(msgspec.Struct, frozen=True, gc=False):
     since: int = 0
     # The guest keeps the power that it has, as it may have halted since its site last heard.
     keeps_power: bool = False
+    # It cuts the power of a copy that is not, or no longer, its server's own, and does no more.
+    sets_aside: bool = False
+    # A live migration brought that copy, and its source may have run on.
+    has_never_run: bool = False
 
     @property
     def brings_guest(self) -> bool:
@@ -74,13 +78,13 @@ CONFIRM = Operation("resize_confirming", proves_disk=True)
 # Copies its disk into an image, and changes nothing of the guest.
 SNAPSHOT = Operation("image_snapshot", since=V0_7, keeps_power=True)
 # A live migration's, in their order. The last is for its source, in place of any that fails.
-RECEIVE = Operation("live_receiving", disk="fetch", since=V0_9)
+RECEIVE = Operation("live_receiving", disk="fetch", since=V0_9, has_never_run=True)
 DEPART = Operation("live_departing", since=V0_9)
 TAKE_OVER = Operation("live_taking_over", since=V0_9)
 STAY = Operation("live_staying", since=V0_9)
 REMOVE = Operation("deleting")
-# Cuts the power of a copy that is not, or no longer, its server's own, and changes nothing else.
-SET_ASIDE = Operation("setting_aside")
+SET_ASIDE = Operation("setting_aside", sets_aside=True)
+SET_ASIDE_UNRUN = Operation("setting_aside_unrun", since=V0_9, sets_aside=True, has_never_run=True)
 # A guest that was found, or whose instruction was withdrawn.
 NOTHING = Operation("")
 # Stands for one that only a later release knows. An agent refuses it.

@@ -47,7 +47,7 @@ from skerry.compute.agents.protocol import Blueprint, Setup
 from skerry.compute.launching.drivers import beyond_libvirt
 from skerry.compute.orders import HostSpec
 from skerry.models.hosts import Guest, GuestOptions, Hypervisor, Ratios
-from skerry.models.operations import HARD_REBOOT, RETURN, SET_ASIDE, STOP
+from skerry.models.operations import HARD_REBOOT, RETURN, STOP
 from skerry.models.servers import Power, Shape
 from skerry.net.rpc import Rpc
 from skerry.runtime import Runtime
@@ -696,7 +696,7 @@ def _sizes(wanted: Guest, plan: Blueprint) -> DiskSizes:
 
 
 def _gives_up(wanted: Guest) -> bool:
-    return wanted.power == "absent" or wanted.operation is SET_ASIDE
+    return wanted.power == "absent" or wanted.operation.sets_aside
 
 
 def _check_supported(wanted: Guest) -> None:

@@ -32,7 +32,7 @@ from skerry.compute.steps.books import Books
 from skerry.compute.steps.stage import Answer, in_error, is_awaited
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.hosts import Claim, Guest, Stranded
-from skerry.models.operations import ARRIVE, RECEIVE, RESIZE
+from skerry.models.operations import ARRIVE, RESIZE
 from skerry.models.servers import Server
 
 CHANGED = (
@@ -286,7 +286,7 @@ class Reconciler:
             return
         # At any other time a claim may hold an instruction that failed, and not its guest.
         is_found = unheard or source.guest.operation is RESIZE
-        has_never_run = unheard and target.guest.operation is RECEIVE
+        has_never_run = unheard and target.guest.operation.has_never_run
         if has_never_run or (is_found and source.guest.generation > target.guest.generation):
             self._follow(tx, server, source.host, source.guest)
         elif source.guest.is_on:
@@ -423,7 +423,7 @@ def _is_the_server(
     """Whether that guest, which is not given up, is newer than what the record has for it."""
     if claim and claim.guest and _is_superseded(reader, claim, claim.guest, guest):
         return False
-    if guest.operation is RECEIVE and server.power != "absent":
+    if guest.operation.has_never_run and server.power != "absent":
         return False
     if guest.generation > server.generation:
         return True
@@ -449,7 +449,7 @@ def _is_the_server(
 
 def _rank(guest: Guest) -> tuple[bool, int]:
     """A live migration's copy has a later number than its source, which may have run on."""
-    return guest.operation is not RECEIVE, guest.generation
+    return not guest.operation.has_never_run, guest.generation
 
 
 def _fault_of(server: Server) -> str | None:

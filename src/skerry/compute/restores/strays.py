@@ -7,7 +7,7 @@ server has those already. A superseded one is kept stopped.
 from skerry.compute import attachments, claims
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.hosts import Claim, Guest, Host
-from skerry.models.operations import RECEIVE, SET_ASIDE
+from skerry.models.operations import SET_ASIDE, SET_ASIDE_UNRUN
 from skerry.quota import SiteQuota
 
 
@@ -30,9 +30,9 @@ class Strays:
     def set_aside(self, tx: Transaction, host: str, guest: Guest, is_seen: bool = True) -> None:
         """It is stopped under its own generation, or it would become the newest copy."""
         copy = replace(attachments.set_aside(tx, host, guest), task="")
-        # A stop would hide that a copy which a live migration brought has never run.
-        if is_seen and guest.is_on and guest.operation is not RECEIVE:
-            copy = replace(copy, power="stopped", task=SET_ASIDE.code)
+        if is_seen and guest.is_on:
+            stop = SET_ASIDE_UNRUN if guest.operation.has_never_run else SET_ASIDE
+            copy = replace(copy, power="stopped", task=stop.code)
         self.hold(tx, host, copy)
 
     def supersede(self, tx: Transaction, claim: Claim) -> None:
