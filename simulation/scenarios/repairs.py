@@ -6,6 +6,7 @@ really gone.
 """
 
 import logging
+import re
 from collections.abc import Callable, Coroutine, Generator
 from functools import partial
 from typing import Any
@@ -20,11 +21,13 @@ from simulation.fleet.layout import member
 from simulation.world import Pending, Process
 from skerry.directory import claims
 from skerry.directory.log import is_restoring
+from skerry.directory.placement import home_of
 from skerry.directory.taking_back import Word, search_of
 from skerry.net.topology import group_of
 from skerry.operator.install.inventory import Machine
 from skerry.operator.repair import backups, removal, replicas
 from skerry.operator.repair.crew import Crew
+from skerry.recovery import DEPOSITS
 from skerry.runtime.errors import Conflict, SkerryError
 from skerry.store.operations import download_backup
 
@@ -227,6 +230,7 @@ class Repairs:
             left = {name.split(".")[1] for name in files if name.endswith(".seal")}
             may_hide_changes = not named and "may be the last to have a change" in refusal.message
             is_for_good = self._is_awaited_alone(site) if may_hide_changes else bool(named)
+            is_for_good |= self._holds_up_its_own_copying(site, refusal.message)
             if not is_for_good or left.intersection(named):
                 raise
             self._records.images_given_up.update(named)
@@ -242,6 +246,22 @@ class Repairs:
                 if is_restoring(store) and search_of(store).silent == (site,):
                     return True
         return False
+
+    def _holds_up_its_own_copying(self, site: str, refusal: str) -> bool:
+        """The images' homes can name no second keeper until this site is retired.
+
+        No image is given up, so each must still be readable everywhere afterwards.
+        """
+        if not refusal.startswith("Only one site would have"):
+            return False
+        topology = self._crew.operator.topology
+        for image_id in re.findall(r"(\S+) \(project ", refusal):
+            leader = self._fleet.current_leader(home_of(topology, image_id).name)
+            store = leader.program.homes.local if leader else None
+            search = DEPOSITS.state(store) if store and is_restoring(store) else None
+            if search is None or tuple(search.awaited) != (site,):
+                return False
+        return True
 
     def _enrol(self, machine: Machine) -> Steps:
         node, nodes = self._desk.enrol(self._crew, machine.name), self._targets[machine.group].nodes
