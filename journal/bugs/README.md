@@ -574,3 +574,4 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A slow upload never heard its refusal](refused-upload-lost-its-refusal.md)
 - [The console's faults in 0.8.0](console-faults-of-0.8.0.md)
 - [A healed site never asked the trustees](healed-site-never-asked-trustees.md)
+- [A retirement and a region await each other](retirement-and-region-await-each-other.md)
