@@ -192,6 +192,7 @@ A second reader agreed that all three checks were wrong, and asked for these two
 - The table of routes has a third host, as its servers had filled two and a move had no target.
 - The simulator's check of disks allows the paused copy of a live migration that a restore has interrupted.
 - Three tests on real processes expected what the gate and the replay have changed. A restored site is now awaited before it is read. A vouch with two silent trustees now waits and names them. A change that one site alone
-  has stored shows nowhere, and needs no `--trust`, which `test_going_back.py` still tries. These three have had no second reader.
-- Three simulated tests changed too, also with no second reader. One waits for a boot's report, which may now wait 0.1 s for a commit. One allows a healed site a retry and a whole reading, 14 s, to drop a peer, which took 11 s where 10 were allowed.
-  In one, a restored region that cannot store its decisions refuses a launch, which is sent again afterwards.
+  has stored shows nowhere, and needs no `--trust`, which `test_going_back.py` still tries.
+  A second reader found each promise still tested, with two gaps. No test now types `--trust` on a command line, and the wait for the restored site forgets a wrong name at one node if another answers 503 in the same pass.
+- Two simulated tests changed too, and the second reader found them as strict. One waits for a boot's report, which may now wait 0.1 s for a commit. In one, a restored region that cannot store its decisions refuses a launch, which is sent again afterwards.
+- A third allowed a healed site 14 s to drop a peer, in place of 10. The second reader found that [the product was wrong](../bugs/healed-site-kept-a-departed-peer.md), so it allows 10 s again.

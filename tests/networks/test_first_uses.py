@@ -12,7 +12,6 @@ from simulation.checks.networks import (
     unknown_far_ports,
 )
 from skerry.compute.far_ports import publisher
-from skerry.compute.far_ports.follower import LONGEST_RETRY_S, READ_EVERY_S
 from skerry.compute.far_ports.protocol import CHANGED, READ, TIE, Hint, Interest, Offer
 from skerry.models.far_ports import FarPage, FarSite, ports_in
 from skerry.networks.home import PlanHome
@@ -206,7 +205,7 @@ def test_peers_drop_a_site_that_has_left_the_network(fleet, neutron):
     fleet.world.run_for(20)
     assert peers_at(fleet, leaves) == []
     fleet.heal()
-    fleet.world.run_for(LONGEST_RETRY_S + READ_EVERY_S)
+    fleet.world.run_for(10)
     assert peers_at(fleet, stays) == []
 
 

@@ -235,6 +235,10 @@ class Follower:
             check_ports(page.ports, stored.ports if stored else b"")
             await asyncio.sleep(0)
         told = {key: pages.digests[key] for key in asked if key in pages.digests}
+        for key in sorted(asked.keys() - told.keys()):
+            if _known(homes.local, key, site) and fleet_uses(homes.local, V0_9):
+                # It may have left the project's networks, and only the region can say so.
+                homes.runtime.spawn(self._maps.hurry(key), "check that a site is still a peer")
         new = {key: digests for key, digests in told.items() if digests is not None}
         differing = {key for key in new if isinstance(asked[key].known, bytes)}
         if new := {key: new[key] for key in new if key not in differing}:
