@@ -435,6 +435,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [CI took an hour on 32 cores](ci-length.md)
 - [Calls got 503 long after a cut had healed](short-deadlines-after-a-cut.md)
 - [Clients that keep overfilling a subnet get some 503s](overfilled-subnet.md)
+- [A flood that begins before a project is pooled gets 503s](flood-before-pooling.md)
 - [Closing a serial console drops what was typed](closed-console-drops-typed-input.md)
 - [Connections that never began TLS locked everybody out of a node](silent-connections.md)
 - [Deleting a project stopped another region's feed](deleted-project-stopped-a-feed.md)
