@@ -196,3 +196,8 @@ A second reader agreed that all three checks were wrong, and asked for these two
   A second reader found each promise still tested, with two gaps. No test now types `--trust` on a command line, and the wait for the restored site forgets a wrong name at one node if another answers 503 in the same pass.
 - Two simulated tests changed too, and the second reader found them as strict. One waits for a boot's report, which may now wait 0.1 s for a commit. In one, a restored region that cannot store its decisions refuses a launch, which is sent again afterwards.
 - A third allowed a healed site 14 s to drop a peer, in place of 10. The second reader found that [the product was wrong](../bugs/healed-site-kept-a-departed-peer.md), so it allows 10 s again.
+
+## A retirement that its images' home awaits
+
+In `fleet` 2800, [a retirement and a region awaited each other](../bugs/retirement-and-region-await-each-other.md). The simulated operator now gives `--give-up-data`, as the refusal advises,
+but only if the home of every named image is restoring and awaits that site's deposit alone. Every image must still be readable afterwards. A second reader agreed that this is as narrow as the wait, which is still open.
