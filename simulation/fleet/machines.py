@@ -34,8 +34,8 @@ SETTINGS = LibvirtSettings(socket=Path("unused"), unplugged=True, shutdown_s=0)
 
 
 def _import_driver() -> ModuleType:
-    """Nothing here calls the `libvirt` extra, so it need not be installed."""
-    lacking = [name for name in ("libvirt", "libvirt_qemu", "pycdlib") if find_spec(name) is None]
+    """Nothing here calls libvirt, so it need not be installed."""
+    lacking = [name for name in ("libvirt", "libvirt_qemu") if find_spec(name) is None]
     sys.modules.update({name: MagicMock() for name in lacking})
     try:
         return importlib.import_module("skerry.agent.libvirt.hypervisor")

@@ -2,6 +2,7 @@
 
 import pytest
 
+from skerry.agent.libvirt.config_drive import config_drive
 from skerry.compute import attachments
 from skerry.compute.agents.protocol import Blueprint
 from skerry.compute.attachments.interface import SiteFacts
@@ -32,9 +33,6 @@ def test_wrong_ones_are_refused(fleet, servers):
 
 
 def test_a_guest_finds_them_on_its_config_drive(fleet, neutron):
-    pytest.importorskip("pycdlib")
-    from skerry.agent.libvirt.config_drive import config_drive
-
     (site := Site(fleet, FAR)).configure(name_servers=SERVERS)
     facts = SiteFacts(fleet.groups[FAR].number, settings_of(site.store, FAR))
     for networks in ({"networks": "auto"}, on(neutron.port(neutron.named("network", FAR)))):

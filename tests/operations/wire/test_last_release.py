@@ -77,8 +77,8 @@ def between(sender, reader):
 
 @pytest.mark.slow
 def test_this_release_and_the_last_decode_what_the_other_sends(built_release):
-    if not (find_spec("libvirt") and find_spec("pycdlib")):
-        skip_for("Agents' calls are declared beside imports of libvirt and pycdlib.")
+    if not find_spec("libvirt"):
+        skip_for("Agents' calls are declared beside imports of libvirt.")
     old, new = shapes_of(built_release), shapes_of(last_release.PRESENT)
     assert between(old, new) == HARMLESS_FROM_OLD
     assert between(new, old) == HARMLESS_FROM_NEW
