@@ -17,6 +17,7 @@ from skerry.store.machine import decode_effect
 from skerry.store.messages import VOUCHED, Base, Entry
 from skerry.store.recovery import Phase
 from skerry.store.replica import Replica
+from skerry.store.snapshot import Snapshot
 from skerry.store.tables import REVISION_LEAD, STAGED_WHOLE, unstaged
 
 # A key, its value before, and its value after. None is no value.
@@ -101,6 +102,19 @@ class TrueLog:
             raise Violation("replicas are equal", f"{process.name} differs at {differing[:5]}")
         if replica.machine.tables.layers.size != len(values):
             raise Violation("replicas are equal", f"{process.name} has keys that no scan finds")
+
+    def check_snapshot(self, process: Process, snapshot: Snapshot) -> bool:
+        """Returns whether it is of this history, and so could be checked."""
+        count = (base := snapshot.head.base).index - self._origin
+        if not 0 < count <= len(self.entries) or self.entries[count - 1].term != base.term:
+            return False
+        then: dict[bytes, bytes | None] = dict(self.values)
+        for changes in reversed(self._changes[count:]):
+            then |= {key: before for key, before, _ in changes}
+        true = {(key, value) for key, value in then.items() if value is not None}
+        if differing := sorted({key for key, _ in true ^ snapshot.values.items()}):
+            raise Violation("replicas are equal", f"{process.name} stores other {differing[:5]}")
+        return True
 
     def _note_consent(self, replica: Replica) -> None:
         raft = replica.raft

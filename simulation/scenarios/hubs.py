@@ -6,6 +6,7 @@ place, each commit that awaits its keeper is looked for on that keeper's drive.
 """
 
 from collections import Counter
+from contextlib import suppress
 from dataclasses import replace
 from typing import Any, ClassVar
 
@@ -18,9 +19,12 @@ from simulation.scenarios.repairs import Repairs
 from simulation.scenarios.traps import Traps
 from simulation.world import Process, World
 from simulation.world.process import Pending
+from skerry.hubs.far_replica import FarReplica
 from skerry.net.topology import group_of
 from skerry.operator.repair.hubs import set_parent
-from skerry.store.messages import node_of
+from skerry.store.frames import Damaged
+from skerry.store.messages import Base, node_of
+from skerry.store.snapshot import read_snapshot
 from skerry.store.witnesses.steward import DEAD_AFTER_S
 
 LARGE_SITES, HUBS = 3, (1, 2, 3)
@@ -37,7 +41,8 @@ class HubsScenario(FleetScenario):
         ]
         for hub in self.hubs[:2]:
             self.machines[hub] += self.large
-        self._checked_through = 0
+        self._checked_through = self._far_snapshots = 0
+        self._far_bases: dict[FarReplica, Base] = {}
 
     def _layout(self) -> Layout:
         usual = super()._layout()
@@ -71,8 +76,19 @@ class HubsScenario(FleetScenario):
         if node.program and node.identity.role == "site":
             for hub, far in node.program.hosting.replicas.items():
                 self.true_logs[hub].observe(node, far)
+                self._check_far_snapshot(node, hub, far)
             if group_of(node.name) == self.hubs[0]:
                 self._check_keeper(node)
+
+    def _check_far_snapshot(self, node: Process, hub: str, far: FarReplica) -> None:
+        """It holds no keys in memory, so each new file is compared with the true log."""
+        files = far.compaction._files
+        if self._far_bases.setdefault(far, files.base) != files.base:
+            self._far_bases[far] = files.base
+            name = f"hub-{self.fleet.groups[hub].number}.snapshot-{files._current.generation}"
+            with suppress(Damaged):  # The storm may have corrupted it already.
+                snapshot = read_snapshot(bytes(node.drive.file(name)))
+                self._far_snapshots += self.true_logs[hub].check_snapshot(node, snapshot)
 
     def _check_keeper(self, node: Process) -> None:
         raft = node.program.store.replica.raft
@@ -122,7 +138,7 @@ class HubsScenario(FleetScenario):
 
     def _run(self, desk: Desk) -> Counter[str]:
         self._desk = desk
-        return super()._run(desk)
+        return super()._run(desk) + Counter({"far snapshots": self._far_snapshots})
 
 
 def run(world: World) -> Counter[str]:

@@ -31,7 +31,7 @@ def test_it_arrives_whole_in_far_fewer_round_trips_than_pieces():
     clock, link = SimpleNamespace(monotonic=lambda: 0.0), Link()
     runtime = SimpleNamespace(clock=clock, random=Random(1), secret_bytes=os.urandom)
     head = SnapshotHead("site", Base(), 1, 0, len(CHUNKS))
-    Exports(runtime, link, lambda _: (head, SimpleNamespace(chunks=lambda: CHUNKS)))
+    Exports(runtime, link, lambda _: asyncio.sleep(0, (head, CHUNKS)))
     snapshot, _ = asyncio.run(download(runtime, link, "sender"))
     assert [{key: value} for key, value in snapshot.values.items()] == CHUNKS
     assert link.round_trips < len(CHUNKS) / 2

@@ -3,13 +3,14 @@
 from collections.abc import Awaitable, Callable
 from typing import Any, cast
 
+from skerry.hubs.far_state import FarCompaction, FarFiles, thinned
 from skerry.hubs.protocol import PIECE_OF_HUB, TO_HUB, Letter
 from skerry.net.rpc import Allow, Method, Rpc
 from skerry.net.topology import Group, Identity
 from skerry.runtime import Runtime
 from skerry.runtime.errors import TooLarge
 from skerry.store import timing
-from skerry.store.files import Loaded, ReplicaFiles
+from skerry.store.files import Loaded
 from skerry.store.leadership import Leadership
 from skerry.store.messages import Append, Copy, Message, Offer, RollCall, far_name, node_of
 from skerry.store.operations import Operations
@@ -54,8 +55,10 @@ class _Wire:
 
 
 class FarReplica(Replica):
+    _compaction_type = FarCompaction
+
     def __init__(
-        self, rpc: Rpc, runtime: Runtime, hub: Group, files: ReplicaFiles, loaded: Loaded
+        self, rpc: Rpc, runtime: Runtime, hub: Group, files: FarFiles, loaded: Loaded
     ) -> None:
         """`runtime` is its own, so that it can fail and end without its node."""
         self.wire, self._send_to_hub = _Wire(rpc, runtime, hub.name), rpc.send_directly
@@ -84,6 +87,10 @@ class FarReplica(Replica):
         way = self._last_heard if (node := node_of(member)) else member
         if way and type(message) is not Offer:
             self._send_to_hub(way, TO_HUB.name, (node, message))
+
+    def _apply(self, now: float) -> None:
+        log, machine = self.raft.log, self.machine
+        machine.apply(list(map(thinned, log.between(machine.applied, log.commit))), now)
 
     def _learn_reflex(self, *_: object) -> None:
         """Its links are its node's."""

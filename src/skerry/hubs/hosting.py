@@ -16,6 +16,7 @@ from functools import partial
 from typing import Any
 
 from skerry.hubs.far_replica import FarReplica
+from skerry.hubs.far_state import FarFiles
 from skerry.hubs.protocol import (
     COMPARE,
     FAR_CALLS,
@@ -35,7 +36,6 @@ from skerry.runtime import Runtime
 from skerry.runtime.disk import BootMemory, Disk, PrefixedDisk
 from skerry.runtime.errors import Forbidden, NotFound, Unavailable, cause_of
 from skerry.runtime.repeating import repeat
-from skerry.store.files import ReplicaFiles
 from skerry.store.messages import Config, Survey, SurveyReply
 from skerry.store.witnesses.polls import FAR_POLL, HOLD_S, POLL, Poll
 
@@ -140,7 +140,7 @@ class Hosting:
                     self._runtime, crash=fail, counts=Counter(), gauges={}, _tasks={}
                 )
                 memory = self._boot_memory.part(hub.number)
-                files = ReplicaFiles(runtime, guest.disk, memory, hub.name)
+                files = FarFiles(runtime, guest.disk, memory, hub.name)
                 try:
                     guest.replica = FarReplica(self._rpc, runtime, hub, files, await files.load())
                 except OSError as error:
@@ -213,7 +213,7 @@ class Hosting:
         if end := next((end for start, end in gaps if start < last < (end, 0)), None):
             name = f"set-aside-{end}-{last[0]}-{last[1]}"
             try:
-                await guest.disk.replace(name, guest.replica.compaction.whole_backup())
+                await guest.disk.replace(name, await guest.replica.compaction.whole_backup())
                 await self._remove(hub, guest)
             except OSError as error:
                 raise Unavailable(f"{self._rpc.name} cannot write: {cause_of(error)}.") from None

@@ -8,7 +8,7 @@ import asyncio
 import logging
 import math
 from collections import deque
-from collections.abc import Callable, Coroutine, Iterator
+from collections.abc import Callable, Collection, Coroutine, Iterator
 from typing import Any
 
 from msgspec.structs import replace
@@ -17,10 +17,9 @@ from skerry.net.rpc import Rpc
 from skerry.runtime import Runtime
 from skerry.runtime.errors import SkerryError, cause_of
 from skerry.store.files import ReplicaFiles
-from skerry.store.machine import Machine, decode_effect
+from skerry.store.machine import Effect, Machine, decode_effect
 from skerry.store.raft import Raft
-from skerry.store.snapshot import SnapshotHead, pieces_of
-from skerry.store.tables import Frozen
+from skerry.store.snapshot import Chunks, SnapshotHead, pieces_of
 from skerry.store.transfer import Caller, Exports, download
 
 # A log is compacted when it outgrows both this and its snapshot, which bounds the extra writing.
@@ -43,6 +42,11 @@ logger = logging.getLogger(__name__)
 
 
 class Compaction:
+    # Those of a snapshot that the machine holds, if not all.
+    loaded_keys: Collection[bytes] | None = None
+    # Of the usual limits of a log.
+    log_share = 1.0
+
     def __init__(
         self,
         runtime: Runtime,
@@ -67,7 +71,7 @@ class Compaction:
         self._trims = deque([(-math.inf, 0)])
         self.trim_after = TRIM_EVERY_ENTRIES
         # Replicas hold the same log, and should not all stop to copy their state at one moment.
-        self._slack = runtime.random.uniform(1.0, 1.5)
+        self._slack = self.log_share * runtime.random.uniform(1.0, 1.5)
 
     def check(self, now: float) -> None:
         if now >= self._trims[-1][0] + TRIM_EVERY_S:
@@ -91,23 +95,28 @@ class Compaction:
             limit = max(limit, self._slack * FLOOD_GROWTH * MIN_LOG_FILE_BYTES)
         return self._files.log_bytes > limit
 
-    def whole_backup(self) -> Iterator[bytes]:
-        head, state = self._capture(whole_log=True)
-        return pieces_of(head, list(state.chunks()), self._files.new_salt())
+    async def whole_backup(self) -> Iterator[bytes]:
+        head, chunks = await self._capture(whole_log=True)
+        return pieces_of(head, list(chunks), self._files.new_salt())
 
-    def _capture(self, whole_log: bool) -> tuple[SnapshotHead, Frozen]:
+    async def _capture(self, whole_log: bool) -> tuple[SnapshotHead, Chunks]:
         """The commit index reaches the disk only with a later write, so a restart forgets some."""
-        head, state, log = self._head(), self._machine.tables.frozen(), self._raft.log
+        head, log, effects = self._head(), self._raft.log, list[Effect]()
         # What it proposed itself and could not commit was promised to nobody.
         knows_commit = self._raft.led_term == self._raft.state.term == head.base.term
-        if knows_commit or not whole_log:
-            return head, state
-        effects = [decode_effect(e.data) for e in log.entries_after(head.base.index) if e.data]
+        if whole_log and not knows_commit:
+            effects = [decode_effect(e.data) for e in log.entries_after(head.base.index) if e.data]
+            floor_ms = max([head.stamp_floor_ms, *(effect.stamp_ms for effect in effects)])
+            head = replace(head, base=log.base_at(log.last), stamp_floor_ms=floor_ms, unwritten=0)
+        keys, chunks = await self._state_after(effects)
+        return replace(head, keys=keys), chunks
+
+    async def _state_after(self, effects: list[Effect]) -> tuple[int, Chunks]:
+        """What is applied as this is called, and then those: how many keys, and the pairs."""
+        state = self._machine.tables.frozen()
         for effect in effects:
             state.amend(effect.writes)
-        floor_ms = max([head.stamp_floor_ms, *(effect.stamp_ms for effect in effects)])
-        head = replace(head, base=log.base_at(log.last), stamp_floor_ms=floor_ms, unwritten=0)
-        return replace(head, keys=state.size), state
+        return state.size, state.chunks()
 
     def _head(self) -> SnapshotHead:
         return SnapshotHead(
@@ -138,8 +147,8 @@ class Compaction:
         self._is_busy, self._pinned, self.is_installing = False, math.inf, False
 
     async def _compact(self) -> None:
-        head, uncut = self._head(), self._machine.tables.frozen().chunks()
-        self._pinned = head.base.index
+        self._pinned = self._machine.applied
+        head, uncut = await self._capture(whole_log=False)
         chunks = await self._runtime.long_work.collect("snapshot", uncut)
         assert sum(map(len, chunks)) == head.keys, "the snapshot would not open"
         # Each chunk is freed once it is written, and not all in one go.
@@ -152,7 +161,7 @@ class Compaction:
         await self._switch()
 
     async def _install(self, source: str) -> None:
-        snapshot, pieces = await download(self._runtime, self.caller, source)
+        snapshot, pieces = await download(self._runtime, self.caller, source, only=self.loaded_keys)
         await self._secure_receipts()
         await self._files.prepare(pieces)
         head, now = snapshot.head, self._runtime.clock.monotonic()
@@ -181,7 +190,7 @@ class Compaction:
         long_applied = self._trims[0][1]
         self._machine.feeds.trim(long_applied + self._machine.tables.revision_lead)
         kept = KEPT_BYTES * (log.last - log.base.index) // max(log.size_bytes, 1)
-        needs = [applied, log.durable, self._pinned]
+        needs = [applied, log.durable, self._needed_after()]
         receivers = self.exports.indexes(now)
         if log.size_bytes < MAX_LOG_MEMORY_BYTES:
             needs += [log.last - min(kept, KEPT_ENTRIES), long_applied, self.archived()]
@@ -193,6 +202,9 @@ class Compaction:
                     receivers.pop(follower.name, None)
             needs += [index for name, index in receivers.items() if name in self._members()]
         log.forget_through(int(min(needs)))
+
+    def _needed_after(self) -> float:
+        return self._pinned
 
     def _members(self) -> tuple[str, ...]:
         return self._raft.log.config.voters + self._raft.log.config.learners

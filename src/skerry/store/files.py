@@ -249,8 +249,11 @@ class ReplicaFiles:
         if not exists:
             raise Damaged("The log's snapshot is missing.")
         data = await self._read(f"snapshot-{generation}")
-        snapshot = read_snapshot(data)
+        snapshot = await self._decode(data)
         if snapshot.head.base != base:
             raise Damaged("The snapshot does not belong to the log.")
         self.snapshot_bytes = len(data)
         return snapshot
+
+    async def _decode(self, snapshot: bytes) -> Snapshot:
+        return read_snapshot(snapshot)

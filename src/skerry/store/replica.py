@@ -69,6 +69,8 @@ logger = logging.getLogger(__name__)
 
 
 class Replica:
+    _compaction_type = Compaction
+
     def __init__(
         self, runtime: Runtime, rpc: Rpc, timing: Timing, files: ReplicaFiles, loaded: Loaded
     ) -> None:
@@ -81,7 +83,9 @@ class Replica:
         self._reflexes = Reflexes(rpc, self.raft)
         self.machine = Machine(loaded.snapshot, now)
         self.deadlines = Deadlines(runtime.clock)
-        self.compaction = Compaction(runtime, rpc, self.raft, self.machine, files, self.wake)
+        self.compaction = self._compaction_type(
+            runtime, rpc, self.raft, self.machine, files, self.wake
+        )
         self.on_leader_change: list[Callable[[], None]] = []
         # Called once the watchers have heard of new entries, and before any client does.
         self.on_applied: Callable[[], None] | None = None

@@ -1,13 +1,17 @@
 """A group's whole state at one index. The same bytes serve as a file, a transfer and a backup."""
 
-from collections.abc import Iterable, Iterator
-from typing import NamedTuple
+from collections import deque
+from collections.abc import Collection, Iterable, Iterator
+from typing import NamedTuple, TypeVar
 
 import msgspec
 
 from skerry.native import take_pairs
 from skerry.store.frames import Damaged, FrameReader, FrameWriter
 from skerry.store.messages import Base, Count
+
+T = TypeVar("T")
+Chunks = Iterable[dict[bytes, bytes]]
 
 MAGIC = b"SKERSNAP"
 CHUNK_BYTES = 128 << 10
@@ -43,9 +47,7 @@ def chunks_of(pairs: Iterable[tuple[bytes, bytes]]) -> Iterator[dict[bytes, byte
         yield chunk
 
 
-def pieces_of(
-    head: SnapshotHead, chunks: Iterable[dict[bytes, bytes]], salt: bytes
-) -> Iterator[bytes]:
+def pieces_of(head: SnapshotHead, chunks: Chunks, salt: bytes) -> Iterator[bytes]:
     """Small enough that making one on another thread does not hold up the event loop."""
     writer = FrameWriter(salt)
     yield writer.header(MAGIC) + writer.frame(head)
@@ -55,24 +57,41 @@ def pieces_of(
 class SnapshotReader:
     """Checks and decodes a snapshot from its pieces, or from all of it as one piece."""
 
-    def __init__(self, first_piece: bytes) -> None:
-        self._frames = FrameReader(MAGIC, first_piece)
-        self.snapshot = Snapshot(_next_head(self._frames), {})
-        self._read_chunks(first_piece)
+    def __init__(self, first_piece: bytes, only: Collection[bytes] | None = None) -> None:
+        """With `only`, it counts the other keys and drops them."""
+        self._frames, self._piece, self._only = FrameReader(MAGIC, first_piece), first_piece, only
+        self._snapshot, self._dropped = Snapshot(_next_head(self._frames), {}), 0
 
     @property
     def is_complete(self) -> bool:
-        return len(self.snapshot.values) == self.snapshot.head.keys
+        return len(self._snapshot.values) + self._dropped == self._snapshot.head.keys
 
-    def feed(self, piece: bytes) -> None:
+    def continue_with(self, piece: bytes) -> None:
         self._frames.continue_with(piece)
-        self._read_chunks(piece)
+        self._piece = piece
 
-    def _read_chunks(self, piece: bytes) -> None:
+    def steps(self) -> Iterator[None]:
+        """Each reads a chunk of the present piece."""
         while (chunk := self._frames.next(_CHUNK)) is not None:
-            self.snapshot.values.update(chunk)
-        if self._frames.offset != len(piece):
+            kept = chunk if self._only is None else among(chunk, self._only)
+            self._snapshot.values.update(kept)
+            self._dropped += len(chunk) - len(kept)
+            yield None
+        if self._frames.offset != len(self._piece):
             raise Damaged("Part of the snapshot fails its checksum.")
+
+    def read(self) -> None:
+        deque(self.steps(), maxlen=0)
+
+    def finish(self) -> Snapshot:
+        self.read()
+        if not self.is_complete:
+            raise Damaged("The snapshot is cut short.")
+        return self._snapshot
+
+
+def among(values: dict[bytes, T], keys: Collection[bytes]) -> dict[bytes, T]:
+    return {key: values[key] for key in keys if key in values}
 
 
 def _next_head(frames: FrameReader) -> SnapshotHead:
@@ -87,7 +106,4 @@ def read_head(start: bytes) -> SnapshotHead:
 
 
 def read_snapshot(data: bytes) -> Snapshot:
-    reader = SnapshotReader(data)
-    if not reader.is_complete:
-        raise Damaged("The snapshot is cut short.")
-    return reader.snapshot
+    return SnapshotReader(data).finish()

@@ -1,7 +1,7 @@
 """Snapshots over the network. The receiver pulls a few pieces at a time, so it sets the pace."""
 
 import asyncio
-from collections.abc import Callable, Iterator
+from collections.abc import Awaitable, Callable, Collection, Iterator
 from dataclasses import dataclass, field
 from typing import Protocol, TypeVar
 
@@ -12,11 +12,12 @@ from skerry.net.topology import Identity
 from skerry.runtime import Runtime
 from skerry.runtime.errors import Overloaded, Unavailable
 from skerry.store.frames import SALT_BYTES
-from skerry.store.snapshot import Snapshot, SnapshotHead, SnapshotReader, pieces_of
-from skerry.store.tables import Frozen
+from skerry.store.snapshot import Chunks, Snapshot, SnapshotHead, SnapshotReader, pieces_of
 
 Request = TypeVar("Request")
 Reply = TypeVar("Reply")
+# It takes a request's `whole_log`.
+Capture = Callable[[bool], Awaitable[tuple[SnapshotHead, Chunks]]]
 
 MAX_EXPORTS = 8
 PIECE_TIMEOUT_S = 10.0
@@ -60,9 +61,7 @@ class _Export:
 class Exports:
     """Frozen copies of the state that others are downloading, one for each of them."""
 
-    def __init__(
-        self, runtime: Runtime, rpc: Rpc, capture: Callable[[bool], tuple[SnapshotHead, Frozen]]
-    ) -> None:
+    def __init__(self, runtime: Runtime, rpc: Rpc, capture: Capture) -> None:
         self._runtime, self._capture = runtime, capture
         self._exports: dict[str, _Export] = {}
         rpc.serve(PIECE, self.serve, lambda peer: rpc.own_group(peer) or operators(peer))
@@ -82,8 +81,8 @@ class Exports:
             self._exports.pop(peer.name, None)
             if len(self.indexes(now)) >= MAX_EXPORTS:
                 raise Overloaded("Too many snapshots are being downloaded. Try again in a minute.")
-            head, state = self._capture(request.whole_log)
-            pieces = pieces_of(head, state.chunks(), self._runtime.secret_bytes(SALT_BYTES))
+            head, chunks = await self._capture(request.whole_log)
+            pieces = pieces_of(head, chunks, self._runtime.secret_bytes(SALT_BYTES))
             self._exports[peer.name] = _Export(request.transfer, head.base.index, pieces)
         export = self._exports.get(peer.name)
         if export and export.transfer == request.transfer:
@@ -97,7 +96,12 @@ class Exports:
 
 
 async def download(
-    runtime: Runtime, rpc: Caller, member: str, *, whole_log: bool = False
+    runtime: Runtime,
+    rpc: Caller,
+    member: str,
+    *,
+    whole_log: bool = False,
+    only: Collection[bytes] | None = None,
 ) -> tuple[Snapshot, list[bytes]]:
     """A member's state, checked, and the bytes that it came as."""
     transfer = runtime.random.getrandbits(62)
@@ -115,9 +119,9 @@ async def download(
         for piece in filter(None, fetched):
             pieces.append(piece)
             if reader:
-                reader.feed(piece)
-            else:
-                reader = SnapshotReader(piece)
+                reader.continue_with(piece)
+            reader = reader or SnapshotReader(piece, only)
+            reader.read()
     if reader is None or not reader.is_complete:
         raise Unavailable(f"{member} sent only part of a snapshot. Try again.")
-    return reader.snapshot, pieces
+    return reader.finish(), pieces
