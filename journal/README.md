@@ -213,6 +213,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [Slow jobs on the heartbeat](design/one-beat.md)
 - [What a site's snapshot keeps of ended servers](design/snapshot-growth.md)
 - [Shortening a cold node's paths](design/cold-paths.md)
+- [A busy process keeps its heap on huge pages](design/huge-pages.md)
 - [What a site's store costs, and how it compares with etcd](design/store-wake-ups.md)
 - [Rendering a server](design/rendering.md)
 - [What every call costs](design/calls.md)

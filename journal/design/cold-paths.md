@@ -103,7 +103,7 @@ future, and a server's view and a key take fewer steps. None of these was measur
 
 The last two are not built into Skerry. They change how many nodes share one machine, and we expect nothing from them for a node that has its own.
 Pinning raised a launch's median by 0.2 to 0.4 ms. Huge pages lowered it by as much, but unshare about 9 MB a process, and need a preloaded library
-(`experiments/huge_pages`). Our earlier trials of them probably missed most of the heap: Python's arenas of 1 MiB lie between shared libraries, so only 12 to 20 MB
+([since built in](huge-pages.md)). Our earlier trials of them probably missed most of the heap: Python's arenas of 1 MiB lie between shared libraries, so only 12 to 20 MB
 of 40 can be collapsed as they are.
 
 ### What else was tried

@@ -151,9 +151,6 @@ class Crew:
     def most_workers(self) -> int:
         return MOST_WORKERS
 
-    def use_huge_pages(self) -> None:
-        pass
-
     @contextmanager
     def sharing(self) -> Iterator[Commons]:
         self._memory = mmap(-1, COMMONS_BYTES, MAP_PRIVATE)

@@ -17,8 +17,8 @@ void free_object(PyObject *self) {
 
 __attribute__((visibility("default"))) PyObject *PyInit_native(void) {
     PyObject *module = PyModule_Create2(&definition, PYTHON_ABI_VERSION);
-    if (module && add_clock(module) && add_index(module) && add_keys(module) &&
-        add_layers(module) && add_pump(module) && add_records(module) &&
+    if (module && add_arenas(module) && add_clock(module) && add_index(module) &&
+        add_keys(module) && add_layers(module) && add_pump(module) && add_records(module) &&
         add_shared(module) && add_syncer(module))
         return module;
     Py_DecRef(module);

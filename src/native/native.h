@@ -63,6 +63,7 @@ PyObject *newest_value(Values *values, PyObject *in_flight, PyObject *key);
 /* `undo` has the writes in flight that it covered. */
 typedef struct { PyObject base, *revision, *writes, *undo; Layers *layers; long long edits; } Draft;
 
+bool add_arenas(PyObject *module);
 bool add_clock(PyObject *module);
 bool add_index(PyObject *module);
 bool add_keys(PyObject *module);

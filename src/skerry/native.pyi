@@ -164,6 +164,9 @@ class Memo:
     def put(self, key: bytes, value: bytes, /) -> None:
         """A pair that is larger than a slot is not kept."""
 
+def gather_arenas() -> None:
+    """From now on, Python's objects lie in one stretch of memory."""
+
 class SteadyClock:
     def __init__(self, read: Callable[[int], float] = ..., /) -> None: ...
     def monotonic(self) -> float: ...

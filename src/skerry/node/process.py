@@ -11,7 +11,7 @@ import signal
 import socket
 import ssl
 import tempfile
-from collections.abc import AsyncIterator, Callable, Sized
+from collections.abc import AsyncIterator, Callable
 from contextlib import suppress
 from functools import partial
 from importlib.util import find_spec
@@ -59,7 +59,7 @@ from skerry.node.private_files import (
     refuse_root_in,
     require_private,
 )
-from skerry.node.tuning import tune_memory, use_huge_pages
+from skerry.node.tuning import keep_on_huge_pages, tune_memory
 from skerry.node.wiring import SiteNode, start_node
 from skerry.node.workers.pool import Pool
 from skerry.node.workers.processes import ProcessSpawner, WorkerProcess
@@ -71,9 +71,6 @@ from skerry.runtime.errors import Invalid
 READY = "READY=1"
 ATTACHED = "STATUS=attached to its site"
 CLEAN_STOP_TIMEOUT_S = 2.0
-# About 50 MB. A smaller heap gains too little from huge pages to be worth their memory.
-LARGE_INDEX_ROWS = 50_000
-TUNE_INDEX_EVERY_S = 20.0
 
 log = logging.getLogger(__name__)
 
@@ -205,8 +202,6 @@ async def _node(
         AgentMailbox(node.homes)
         if config.api is not None:
             _serve_api(node, config.api, config.log_level, caretaker)
-    elif node.listing:
-        runtime.spawn(_tune_index(runtime, node.listing.index), "use huge pages")
     start_sampling(runtime.charges)
     yield caretaker
     await caretaker.prepare_to_leave()
@@ -215,14 +210,6 @@ async def _node(
     # Its machine may be about to reboot.
     with contextlib.suppress(TimeoutError):
         await asyncio.wait_for(node.homes.replica.stop_cleanly(), CLEAN_STOP_TIMEOUT_S)
-
-
-async def _tune_index(runtime: Runtime, rows: Sized) -> None:
-    """Each change and each page touches rows all over a large heap."""
-    while True:
-        await asyncio.sleep(TUNE_INDEX_EVERY_S)
-        if len(rows) >= LARGE_INDEX_ROWS:
-            await runtime.offload(use_huge_pages)
 
 
 def _serve_api(node: SiteNode, api: Api, log_level: str, caretaker: NodeCaretaker) -> None:
@@ -321,6 +308,7 @@ def _run(
         loop.add_signal_handler(signal.SIGHUP, reloading.set)
         async with services(runtime, topology) as caretaker:
             runtime.keep("read certificates on SIGHUP", _reload_when_told, reloading, caretaker)
+            runtime.keep("use huge pages", keep_on_huge_pages, runtime)
             gc.freeze()
             log.info("started")
             notify(READY)

@@ -15,7 +15,6 @@ from skerry.api.messages import Request, Respond
 from skerry.api.server import DRAIN_TIMEOUT_S
 from skerry.listing.endpoint.forwarded import Note
 from skerry.net.topology import Group
-from skerry.node.tuning import HUGE_PAGES_EVERY_S
 from skerry.node.wiring import SiteNode
 from skerry.node.workers import messages
 from skerry.node.workers.herald import Herald
@@ -59,9 +58,6 @@ class Spawner(Protocol):
 
     def cpu_s(self) -> float:
         """Of the node's event loop."""
-
-    def use_huge_pages(self) -> None:
-        """For the node's own memory. It runs in another thread."""
 
     def sharing(self) -> AbstractContextManager[Commons]:
         """Fresh memory, for the node and the workers that start meanwhile. Raises OSError."""
@@ -153,7 +149,6 @@ class Pool:
             self._node.homes.rpc.door.expect_relief()
 
     async def _review_while_needed(self) -> None:
-        tuned_at = self._now()
         while self.wanted or self.seats:
             serving = [seat for seat in self.seats if seat.takes_clients]
             self._end_the_silent()
@@ -167,17 +162,11 @@ class Pool:
             is_very_busy = sum(seat.waits_per_s for seat in serving) >= self.posting_waits_per_s
             self._post(is_very_busy)
             self._share_projects(is_very_busy)
-            if self._now() - tuned_at > HUGE_PAGES_EVERY_S:
-                tuned_at = self._now()
-                self._runtime.spawn(self._tune(), "use huge pages")
             await asyncio.sleep(REVIEW_EVERY_S)
         self._clients.shed(0)
         self._post(False)
         self._sharing.close()
         self._is_reviewing, self._herald = False, None
-
-    async def _tune(self) -> None:
-        await self._runtime.offload(self._spawner.use_huge_pages)
 
     def _end_the_silent(self) -> None:
         for seat in self.seats:

@@ -18,7 +18,6 @@ from pathlib import Path
 from typing import cast
 
 from skerry.node.care.https import HttpsKeys
-from skerry.node.tuning import use_huge_pages
 from skerry.node.version import VERSION
 from skerry.runtime.commons import COMMONS_BYTES, Commons
 
@@ -100,7 +99,6 @@ class WorkerProcess(SocketPipe):
 
 class ProcessSpawner:
     cpu_s = staticmethod(time.thread_time)
-    use_huge_pages = staticmethod(use_huge_pages)
 
     def __init__(self, base_url: str, log_level: str) -> None:
         self._arguments = [VERSION, str(os.getpid()), base_url, log_level]

@@ -18,7 +18,7 @@ import uvloop
 from skerry.api.server import HttpServer
 from skerry.node.care.https import context_from
 from skerry.node.logs import log_as
-from skerry.node.tuning import HUGE_PAGES_EVERY_S, tune_memory, use_huge_pages
+from skerry.node.tuning import keep_on_huge_pages, tune_memory
 from skerry.node.version import VERSION
 from skerry.node.workers.processes import MAX_NEWS_BYTES, NO_NEWS, SocketPipe
 from skerry.node.workers.worker import Worker
@@ -80,9 +80,7 @@ async def _serve(
         loop.add_reader(clients, take_clients)
 
     await worker.start(server, before_serving)
-    while True:
-        await asyncio.sleep(HUGE_PAGES_EVERY_S)
-        await runtime.offload(use_huge_pages)
+    await keep_on_huge_pages(runtime)
 
 
 def _context_or_exit(packed: bytes) -> ssl.SSLContext:
