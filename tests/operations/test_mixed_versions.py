@@ -7,7 +7,7 @@ from simulation.fleet.desk import Desk
 from skerry.directory.taking_back import Word
 from skerry.net.topology import Group
 from skerry.node.version import OLDEST_BESIDE, is_older
-from skerry.operator.repair import backups, versions
+from skerry.operator.repair import backups, emptying, versions
 from skerry.operator.repair.restarts import RollingRestart
 from skerry.runtime.errors import Conflict, Unavailable
 from tests.lab.waiting import eventually
@@ -77,6 +77,14 @@ def test_no_group_is_restarted_while_another_is_two_releases_behind(runs, make_o
     runs[f"{REGION}/node-3"] = "0.7.0"
     with pytest.raises(Conflict, match=r"upgrade the whole fleet to 0\.8\.0"):
         office.run(lambda crew: RollingRestart(crew).run(crew.groups([SITE]), 1))
+
+
+@pytest.mark.parametrize("empty", [emptying.drain, emptying.evacuate])
+def test_no_host_is_emptied_at_a_site_that_could_not_say_how_that_ended(runs, make_office, empty):
+    office = make_office()
+    runs[f"{SITE}/node-2"] = "0.7.0"
+    with pytest.raises(Conflict, match="Nothing was changed"):
+        office.run(empty, (f"{SITE}-host-01",))
 
 
 @pytest.mark.slow

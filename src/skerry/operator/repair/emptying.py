@@ -19,7 +19,6 @@ async def drain(crew: Crew, names: tuple[str, ...], is_live: bool = False) -> Em
 
 async def evacuate(crew: Crew, names: tuple[str, ...]) -> Emptied:
     admin, hosts = HostAdmin(crew.operator.homes), await _at_one_site(crew, names)
-    versions.refuse_too_old(await versions.of_nodes(crew, [crew.site(hosts[0].site)]))
     return await _Job(crew, admin, hosts, admin.evacuate).run()
 
 
@@ -30,6 +29,7 @@ async def _at_one_site(crew: Crew, names: tuple[str, ...]) -> list[Host]:
             f"Those hosts are at {' and '.join(sites)}. Nothing was done. Give one command for "
             "each site."
         )
+    versions.refuse_too_old(await versions.of_nodes(crew, [crew.site(sites[0])]))
     return list({host.name: host for host in found}.values())
 
 
