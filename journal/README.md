@@ -45,6 +45,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [One query engine](design/one-query-engine.md)
 - [Lean transactions](design/lean-transactions.md)
 - [Two witnesses store, and a recovery hears them all](design/two-witnesses-store.md)
+- [Every live host is a witness](design/every-host-a-witness.md)
 - [Hosts keep the site's log](design/archives.md)
 - [A site replays its archive by itself](design/replaying.md)
 - [A hub's extra replica lives inside a node of its parent](design/hubs.md)

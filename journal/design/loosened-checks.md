@@ -201,3 +201,9 @@ A second reader agreed that all three checks were wrong, and asked for these two
 
 In `fleet` 2800, [a retirement and a region awaited each other](../bugs/retirement-and-region-await-each-other.md). The simulated operator now gives `--give-up-data`, as the refusal advises,
 but only if the home of every named image is restoring and awaits that site's deposit alone. Every image must still be readable afterwards. A second reader agreed that this is as narrow as the wait, which is still open.
+
+## Checks that met a seat for every host
+
+- A test of the six seats' places went with them. It required any rack to leave two witnesses if it left two hosts, named in order. Its successor runs the fault, with the worst choice of hosts, but [a site of 12 or more must now keep three to six](every-host-a-witness.md#quorums).
+  For the same reason, `resumption` leaves three hosts outside a lost rack in its new seeds of 16 hosts or more. Its other seeds leave two, as before.
+- A test powered off "the witnesses" of ten hosts, and left the others to hear of a vouch. All ten now sit, so it names six.

@@ -1,5 +1,7 @@
 # Two witnesses store, and a recovery hears them all
 
+**Superseded in part.** [Every host now has a seat](every-host-a-witness.md). The quorums below still hold at a site of under 12 hosts.
+
 **Decision.** A site has four to six [witnesses](witnesses.md), or none. Any two let it go on without a replica. Resuming after reboots needs them all.
 
 **The problem.** With majorities on both sides, [one rack of two stopped a site](../bugs/one-rack-of-two-stopped-a-site.md), and at a small site

@@ -16,12 +16,12 @@ from simulation.world.disk import DiskImage
 from skerry.net.rpc import Rpc
 from skerry.net.topology import Identity, Topology
 from skerry.store.witnesses.host import ReplicaWitness
-from skerry.store.witnesses.panel import host_of
-from skerry.store.witnesses.polls import seat_of
-from skerry.store.witnesses.steward import spread
+from skerry.store.witnesses.steward import SEATS_A_SPARE, storing_among
 
 STOP_S = 0.05
 STEADY_S = 90.0
+# Of seeds. In those, most witnesses rest, and a recovery can do without one.
+LARGE_SHARE = 0.2
 # By then the witnesses have given up their polls of a node that lost power.
 STALE_POLL_S = 10.0
 
@@ -33,7 +33,9 @@ class ResumptionScenario(StoreScenario):
 
     def __init__(self, world: World) -> None:
         super().__init__(world)
-        names = [f"host-{n}" for n in range(self.chance.choice((4, 4, 5, 7)))]
+        count = self.chance.choice((4, 4, 5, 7))
+        count += SEATS_A_SPARE * (world.random_for("large site").random() < LARGE_SHARE)
+        names = [f"host-{n}" for n in range(count)]
         self._hosts = [world.add(Identity("agent", GROUP, n), self._run_host) for n in names]
         self._stopped_disks: dict[Process, DiskImage] = {}
 
@@ -76,8 +78,7 @@ class ResumptionScenario(StoreScenario):
             status = leader and leader.program.replica.status()
             if not status or set(status.in_sync) != set(status.voters):
                 return False
-            seats = spread([seat_of(host.name, "") for host in self._hosts])
-            return status.witnesses == tuple(map(host_of, seats))
+            return set(status.witnesses) == {host.name for host in self._hosts}
 
         deadline, since = self.world.now + STEADY_S, self.world.now
         # For longer than a witness's poll, which may yet bring word of a void ticket.
@@ -122,7 +123,8 @@ class ResumptionScenario(StoreScenario):
         """Soon after nodes have lost power, when some hosts have yet to find them again."""
         group, chance = self.group, self.chance
         self.world.run_for(chance.uniform(0, STALE_POLL_S))
-        edge = chance.randint(2, len(self._hosts) - 2)
+        fewest = storing_among(tuple(host.name for host in self._hosts))
+        edge = chance.randint(fewest, len(self._hosts) - fewest)
         hosts = chance.choice((self._hosts[:edge], self._hosts[edge:], self._hosts[::2]))
         rack = [*chance.sample(voters, (len(voters) - 1) // 2), *hosts]
         group.note("FAULT lose the rack of %s", [machine.name for machine in rack])

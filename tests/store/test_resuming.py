@@ -216,7 +216,7 @@ def test_the_replica_that_only_votes_also_says_that_it_is_held_up(site):
 def test_later_witnesses_outweigh_those_that_a_vouch_dismissed_in_their_absence(world, stop):
     site = WitnessedSite(world, hosts=10)
     leader, forgetful, behind = site.roles()
-    dismissed = [host for host in site.hosts if host.name in site.account().witnesses]
+    dismissed = site.hosts[:6]
     if stop == "shut_down":
         site.shut_down(forgetful)
     site.operator.kill()

@@ -2,7 +2,8 @@
 
 import pytest
 
-from skerry.store.witnesses.steward import spread
+from skerry.store.witnesses.panel import drawn, host_of
+from skerry.store.witnesses.polls import LONG_HOLD_S
 from tests.store.witnessed import WitnessedSite
 
 AILMENTS = {"full": True, "fails_syncs": True, "stalled_until": 1e6, "sync_s": (0.4, 0.4)}
@@ -67,13 +68,16 @@ def test_writes_go_on_within_a_second_of_losing_one_rack_of_two(world, hosts, ra
 
 
 @pytest.mark.parametrize(
-    "awaits_all",
+    ("hosts", "rack", "awaits_all"),
     [
-        False,
-        pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="One witness is left.")),
+        (4, (0, 1, 2), False),
+        pytest.param(
+            4, (0, 1, 2), True, marks=pytest.mark.xfail(strict=True, reason="One witness is left.")
+        ),
+        (8, (0, 1, 3, 4, 6), False),
+        (8, (0, 1, 3, 4, 6), True),
     ],
 )
-@pytest.mark.parametrize(("hosts", "rack"), [(4, (0, 1, 2)), (8, (0, 1, 3, 4, 6))])
 def test_writes_go_on_whichever_hosts_share_a_lost_nodes_rack(world, hosts, rack, awaits_all):
     site = WitnessedSite(world, hosts=hosts, awaits_all=awaits_all)
     for machine in (site.leader(), *(site.hosts[number] for number in rack)):
@@ -81,12 +85,83 @@ def test_writes_go_on_whichever_hosts_share_a_lost_nodes_rack(world, hosts, rack
     assert site.add_within(3) == 2
 
 
-@pytest.mark.parametrize("hosts", [4, 5, 6, 7, 8, 13, 40])
-def test_each_rack_of_two_has_two_witnesses_however_they_were_filled(hosts):
-    present = [f"host-{number}#a" for number in range(hosts)]
-    seats = set(spread(present))
-    for rack in (present[::2], *(present[:size] for size in range(2, hosts - 1))):
-        assert len(seats.intersection(rack)) >= 2 and len(seats.difference(rack)) >= 2
+def by_lot(site):
+    """The watchful witnesses come first."""
+    seats = site.replica(site.leader()).raft.witnessing.seats
+    return [site.world.processes[host_of(seat)] for seat in drawn(seats, len(seats))]
+
+
+@pytest.mark.parametrize("role", [0, 1])
+@pytest.mark.parametrize(("hosts", "left"), [(7, 2), (11, 2), (13, 3), (40, 5), (70, 16)])
+def test_writes_go_on_within_a_second_with_only_a_few_resting_hosts(world, hosts, left, role):
+    site = WitnessedSite(world, hosts=hosts)
+    world.run_for(20)
+    unseated = [host for host in site.hosts if host not in witnesses(site)]
+    for machine in (site.roles()[role], *(by_lot(site) + unseated)[:-left]):
+        machine.power_off()
+    lost_at = world.now
+    assert site.do("add", via=site.leader()) == b"2"
+    assert world.now - lost_at < 1
+
+
+@pytest.mark.parametrize(
+    ("hosts", "dead", "resumes"), [(11, 1, False), (12, 1, True), (40, 3, True), (40, 4, False)]
+)
+def test_a_larger_site_resumes_without_a_few_hosts(world, hosts, dead, resumes):
+    site = WitnessedSite(world, hosts=hosts)
+    site.lose_power(site.leader(), *by_lot(site)[:dead])
+    assert site.add_within(5) == (2 if resumes else None)
+
+
+@pytest.mark.parametrize("hosts", [12, 40])
+def test_no_write_is_lost_though_all_but_two_that_stored_a_note_are_dead_and_one_hides_it(
+    world, hosts
+):
+    site = WitnessedSite(world, hosts=hosts)
+    leader, traitor, behind = site.roles()
+    storing = site.hosts[: site.replica(leader).raft.witnessing.must_store]
+    images = {machine: machine.drive.image() for machine in (traitor, storing[0])}
+    for machine in (behind, *site.hosts[len(storing) :]):
+        machine.power_off()
+    assert site.do("add", via=leader) == b"2"
+    for machine in (leader, traitor, *storing):
+        machine.power_off()
+    for machine, image in images.items():
+        machine.drive.restore(image)
+    for machine in (traitor, behind, *storing[:2], *site.hosts[len(storing) :]):
+        machine.start()
+    assert site.add_within(15) is None
+    leader.start()
+    assert site.add_within(15) == 3
+
+
+def test_resting_witnesses_find_nodes_that_rebooted_alone(world):
+    site = WitnessedSite(world, hosts=12)
+    world.run_for(20)
+    _, *others = site.roles()
+    for node in site.nodes:
+        node.power_off()
+    for node in others:
+        node.start()
+    assert site.add_within(10) == 2
+
+
+def test_a_site_gives_up_its_witnesses_at_once_when_its_hosts_fall_silent(world):
+    site = WitnessedSite(world, hosts=40)
+    world.run_for(20)
+    for host in site.hosts[:-3]:
+        host.power_off()
+    world.run_for(4)
+    site.leader().power_off()
+    assert site.add_within(3) == 2
+
+
+def test_a_resting_witness_that_dies_loses_its_seat(world):
+    site = WitnessedSite(world, hosts=8)
+    (dead := by_lot(site)[-1]).power_off()
+    world.run_for(LONG_HOLD_S + 3)
+    site.lose_power(site.leader(), dead)
+    assert site.add_within(5) == 2
 
 
 def test_the_order_in_which_hosts_came_does_not_change_the_witnesses(world):

@@ -144,7 +144,7 @@ def vouch(
     This is your word that none of the running replicas was restored from an image or a copy.
     A region does not rely on that word: it asks the other groups, as after a restore.
 
-    A site goes on once two of its witnesses have stored the vouch. With --without-witnesses you
+    A site goes on once enough of its witnesses have stored the vouch. With --without-witnesses you
     also promise to put no node's disk back to before now, while those hosts may yet return.
 
     \b

@@ -57,8 +57,8 @@ class Witnessing(msgspec.Struct, array_like=True, frozen=True):
     in_sync: tuple[str, ...] = ()
     # Seals what they are told. No host may learn it.
     key: bytes = b""
-    # How many must store a note. A recovery then hears them all. With 0, either takes a majority,
-    # which is all that a replica of 0.7.0 knows.
+    # How many must store a note. A recovery hears so many that two of those are among them. With
+    # 0, either takes a majority, which is all that a replica of 0.7.0 knows.
     stored_by: Count = 0
 
     @property
@@ -67,7 +67,8 @@ class Witnessing(msgspec.Struct, array_like=True, frozen=True):
 
     @property
     def must_show(self) -> int:
-        return len(self.seats) if self.stored_by else self.must_store
+        spared = max(self.stored_by - 2, 0)
+        return len(self.seats) - spared if self.stored_by else self.must_store
 
 
 class Statement(msgspec.Struct, array_like=True, frozen=True):

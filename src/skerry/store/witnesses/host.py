@@ -4,7 +4,7 @@ It says nothing that is not on its disk. A host that has lost the file, or canno
 new token, and so counts as a stranger until its site's leader names it again.
 
 It is needed just when a replica has died, which is too late to find that its disk is full or hung.
-So it rewrites the file now and then, and asks to be replaced if that goes badly.
+So a watchful one rewrites the file now and then, and asks to be replaced if that goes badly.
 """
 
 import asyncio
@@ -23,17 +23,18 @@ from skerry.runtime.disk import Disk
 from skerry.runtime.errors import Invalid, SkerryError
 from skerry.store.frames import SALT_BYTES, Damaged, FrameReader, FrameWriter
 from skerry.store.messages import Statement, far_name, node_of
-from skerry.store.witnesses.panel import highest
+from skerry.store.witnesses.panel import drawn, highest
 from skerry.store.witnesses.polls import (
     FAR_POLL,
     HOLD_S,
-    OFFERS_HOLD_S,
+    LONG_HOLD_S,
     POLL,
     Poll,
     outsiders_of,
     seat_of,
 )
 from skerry.store.witnesses.seals import seals_of_the_highest
+from skerry.store.witnesses.steward import WATCHFUL_SEATS
 
 log = logging.getLogger(__name__)
 
@@ -80,7 +81,7 @@ def merged(stored: Statement, told: Statement) -> Statement:
 def files_of(hosts: list[str]) -> dict[str, str]:
     """Those of an agent's hosts that offer to be witnesses, and each one's file.
 
-    Only a lab's agent has several. A leader prefers the first and last, so the rest do not offer.
+    Only a lab's agent has several. They share one disk, so only as many offer as a site needs.
     """
     offered = dict.fromkeys([*hosts[:2], *hosts[-2:]])
     return {host: f"{FILE_NAME}-{n}" if n else FILE_NAME for n, host in enumerate(offered)}
@@ -106,6 +107,8 @@ class ReplicaWitness:
         self._runs_a_node = runs_a_node
         self._storing = asyncio.Lock()
         self._polled: set[str] = set()
+        # The latest seats that were drawn from, and those drawn.
+        self._watchful: tuple[tuple[str, ...], list[str]] = (), []
         self._has_news = asyncio.Event()
         # In a row. A write that fails counts as the most.
         self._slow_writes = 0
@@ -115,6 +118,13 @@ class ReplicaWitness:
     @property
     def is_seated(self) -> bool:
         return seat_of(self._name(), self._file.token) in self._file.stored.seats
+
+    @property
+    def _is_resting(self) -> bool:
+        seats, own = self._file.stored.seats, seat_of(self._name(), self._file.token)
+        if len(seats) > WATCHFUL_SEATS and seats is not self._watchful[0]:
+            self._watchful = seats, drawn(seats, WATCHFUL_SEATS)
+        return len(seats) > WATCHFUL_SEATS and own in seats and own not in self._watchful[1]
 
     async def run(self) -> None:
         backoff, self._polled = self._backoff(), set()
@@ -143,7 +153,7 @@ class ReplicaWitness:
         while True:
             is_in_doubt = 0 < self._slow_writes < MAX_SLOW_WRITES
             await asyncio.sleep(RETRY_DISK_S if is_in_doubt else TRY_DISK_EVERY_S)
-            if self._polled or self._slow_writes:
+            if self._slow_writes or (self._polled and not self._is_resting):
                 async with self._storing:
                     with suppress(OSError):
                         await self._write(self._file)
@@ -176,18 +186,16 @@ class ReplicaWitness:
         """With that node, or else the leader. Returns the nonce of its last stored question."""
         rpc = self._rpc
         host = "" if self._name() == rpc.name else self._host
-        poll = Poll(self._file.token, self._file.stored, nonce, self._has_disk_trouble(), host)
+        file, rests = self._file, self._is_resting
+        poll = Poll(file.token, file.stored, nonce, self._has_disk_trouble(), host, rests)
+        within_s = (LONG_HOLD_S if rests or not node else HOLD_S) + ANSWER_MARGIN_S
         try:
             if node and (keeper := node_of(node)):
-                asked = await rpc.call(
-                    keeper, FAR_POLL, (self._site, poll), HOLD_S + ANSWER_MARGIN_S
-                )
+                asked = await rpc.call(keeper, FAR_POLL, (self._site, poll), within_s)
             elif node:
-                asked = await rpc.call(node, POLL, poll, HOLD_S + ANSWER_MARGIN_S)
+                asked = await rpc.call(node, POLL, poll, within_s)
             else:
-                asked = await rpc.call_group(
-                    self._site, POLL, poll, OFFERS_HOLD_S + ANSWER_MARGIN_S
-                )
+                asked = await rpc.call_group(self._site, POLL, poll, within_s)
             backoff.reset()
             if asked:
                 await self._store(asked[1])

@@ -1,7 +1,7 @@
 """A replica's one open question to its witnesses, and their answers. No I/O."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from random import Random
 
 from skerry.store.messages import (
@@ -26,6 +26,11 @@ def in_force(config: Config, state: HardState) -> Witnessing:
 
 def host_of(seat: str) -> str:
     return seat.rpartition("#")[0]
+
+
+def drawn(seats: Iterable[str], count: int) -> list[str]:
+    """So many by lot, the same for all who draw. Tokens are random, so no rack is favoured."""
+    return sorted(seats, key=lambda seat: seat.rpartition("#")[::-1])[:count]
 
 
 def highest(*tables: dict[str, int]) -> dict[str, int]:

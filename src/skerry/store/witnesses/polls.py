@@ -24,7 +24,8 @@ log = logging.getLogger(__name__)
 # The leader must soon notice that its witnesses are gone, while it can still do without them.
 LEADERS_HOLD_S = 1.0
 HOLD_S = 5.0
-OFFERS_HOLD_S = 60.0
+# For a host that has no seat, or rests in it. Its link still shows it when the node has died.
+LONG_HOLD_S = 60.0
 # A host that has been answered is absent unless it is back this soon.
 RETURN_S = 1.0
 # And one whose connection has closed. A power cut closes none, so there is little to wait for.
@@ -43,6 +44,8 @@ class Poll(Struct, frozen=True, array_like=True):
     has_disk_trouble: bool = False
     # Only from a lab's agent, which stands for several machines: the one that this is from.
     host: Annotated[str, Meta(max_length=255)] = ""
+    # It has a seat, but none of the watchful ones. A question still reaches it at once.
+    is_resting: bool = False
 
 
 # The reply is a nonce and what to store, or None if there is no question.
@@ -108,10 +111,10 @@ class WitnessPolls:
         host = poll.host if is_shared else agent.name
         raft, panel, seat = self._raft, self._panel, seat_of(host, poll.token)
         self._agent_of[host] = agent.name
-        if seat in poll.stored.seats:
+        if seat in poll.stored.seats and not poll.is_resting:
             hold_s = LEADERS_HOLD_S if raft.leadership else HOLD_S
-        elif raft.leadership:
-            hold_s = OFFERS_HOLD_S
+        elif raft.leadership or poll.is_resting:
+            hold_s = LONG_HOLD_S
         else:
             raise Elsewhere(f"{self._rpc.name} does not lead its site.", raft.leader)
         is_forged = panel.is_forged(poll.stored, raft.witnessing)

@@ -9,19 +9,21 @@ Leaving a replica out cannot wait for a commit, as that replica is holding commi
 first store that its ticket is void.
 """
 
-import re
-
 from msgspec.structs import replace
 
 from skerry.store.leadership import MAX_LAG_TO_REJOIN, Leadership
 from skerry.store.messages import EVERYBODY, Stage, Statement, Witnessing, node_of
 from skerry.store.stable import Stable
 from skerry.store.timing import Timing
-from skerry.store.witnesses.panel import Panel, highest, host_of, in_force
+from skerry.store.witnesses.panel import Panel, drawn, highest, host_of, in_force
 
-# Two store each note, and a recovery hears them all, so one that forgets is found out. With fewer
-# than four, one rack of two would always hold all but one of them.
-STORED_BY, FEWEST_SEATS, MOST_SEATS = 2, 4, 6
+# A recovery hears two that stored each note, so one that forgets is found out. With fewer than four
+# seats, one rack of two would always hold all but one. Every poll lists them, hence the most.
+STORED_BY, FEWEST_SEATS, MOST_SEATS = 2, 4, 60
+# For each so many, one more stores a note, and so a recovery can do without one more dead host.
+SEATS_A_SPARE = 12
+# Enough to store a note. The leader notices their loss at once, and the others' within a minute.
+WATCHFUL_SEATS = 6
 # Of nodes at other sites, for a site with fewer hosts than that.
 OUTSIDE_SEATS = 3
 MIN_VOTERS = 3
@@ -43,16 +45,13 @@ def lacks_a_key(witnessing: Witnessing) -> bool:
     return bool(witnessing.seats) and not witnessing.key
 
 
-def spread(present: list[str]) -> tuple[str, ...]:
-    """The first, middle and last two hosts, as those with neighbouring names tend to share a rack.
+def seats_for(hosts: list[str]) -> tuple[str, ...]:
+    """Every host sits, as nothing tells which of them share a rack."""
+    return tuple(sorted(drawn(hosts, MOST_SEATS))) if len(hosts) >= FEWEST_SEATS else ()
 
-    Two are then outside any rack, whether the racks were filled one after another or in turn.
-    """
-    ordered = sorted(present, key=lambda s: re.sub(r"\d+", lambda n: n[0].zfill(20), host_of(s)))
-    if len(ordered) > MOST_SEATS:
-        middle = len(ordered) // 2
-        ordered = [*ordered[:2], *ordered[middle - 1 : middle + 1], *ordered[-2:]]
-    return tuple(sorted(ordered)) if len(ordered) >= FEWEST_SEATS else ()
+
+def storing_among(seats: tuple[str, ...]) -> int:
+    return min(STORED_BY + len(seats) // SEATS_A_SPARE, WATCHFUL_SEATS) if seats else 0
 
 
 def with_outsiders(hosts: list[str], outside: list[str], fewest_hosts: int) -> tuple[str, ...]:
@@ -73,8 +72,8 @@ class Steward:
         # The first probe since it has wanted other witnesses, or 0.
         self._probe_before_end = 0
         self._present: list[str] = []
-        # The latest hosts that seats were spread over, and those seats.
-        self._spread: tuple[list[str], tuple[str, ...]] = [], ()
+        # The latest hosts that were present, and their seats.
+        self._seated: tuple[list[str], tuple[str, ...]] = [], ()
         # The latest voters, and whether one is at a hub's parent.
         self._judged: tuple[tuple[str, ...], bool] = (), False
         # Tickets that some witness holds to be void, perhaps on an earlier leader's word.
@@ -149,7 +148,7 @@ class Steward:
     def _after(self, witnessing: Witnessing, now: float) -> Witnessing:
         panel, seats = self._panel, self._choose_seats(witnessing, now)
         is_outdated = seats != witnessing.seats or lacks_a_key(witnessing)
-        stored_by = STORED_BY if seats else 0
+        stored_by = storing_among(seats)
         is_outdated |= EVERYBODY in self._void or stored_by != witnessing.stored_by
         if witnessing.stage is Stage.ACTIVE:
             if is_outdated:
@@ -192,15 +191,15 @@ class Steward:
             return seats
         if self._expects_more_hosts(now):
             return ()
-        if present != self._spread[0]:
+        if present != self._seated[0]:
             outside = [seat for seat in present if host_of(seat) in self._panel.outsiders]
             # No host reaches a voter at a hub's parent.
             hosts = [] if self._judged[1] else [seat for seat in present if seat not in outside]
-            self._spread = (
+            self._seated = (
                 present,
-                spread(hosts) or with_outsiders(hosts, outside, self._panel.fewest_hosts),
+                seats_for(hosts) or with_outsiders(hosts, outside, self._panel.fewest_hosts),
             )
-        return self._spread[1]
+        return self._seated[1]
 
     def _may_have_seats(self) -> bool:
         """A hub of two has them only while a server is dead. Writes then await its parent."""
