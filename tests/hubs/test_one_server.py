@@ -3,6 +3,7 @@
 import pytest
 
 from simulation.checks.usage import QUERY
+from skerry.agent.fake import FakeHypervisor
 from skerry.compute.site.host_admin import HostAdmin
 from skerry.operator.repair.backups import restore_from_archives
 from skerry.operator.repair.hubs import set_parent
@@ -296,3 +297,54 @@ def test_alone_it_strands_only_the_rights_that_it_holds_and_is_named_for_them(hu
         hub.world.run_for(0.2)
     assert (rights_at(HUB).idle.instances, launched) == (held, free - held) and launched
     assert HUB in reply.body.decode()
+
+
+def rebuild_after_losing_the_machine(hub, server_id, *given_up):
+    hub.agent.power_off()
+    hub.agent.drive.wipe()
+    hub.fleet.hypervisors[HUB] = FakeHypervisor(hub.fleet.layout.host_specs(HUB))
+    lose_the_disk(hub)
+    hub.agent.start()
+    restore(hub, *given_up)
+    operator = hub.fleet.operator
+    admin = HostAdmin(operator.program)
+    operator.run(admin.accept_disk(None, operator.run(admin.find(None, f"{HUB}-host-01")).host))
+    hub.world.run_for(10)
+    image_id = hub.tenant.show(server_id).expect(200).server["image"]["id"]
+    return hub.tenant.act(server_id, "rebuild", {"imageRef": image_id})
+
+
+@pytest.mark.parametrize("gives_a_node_up", [False, True])
+def test_its_servers_are_rebuilt_while_another_site_is_cut_if_its_whole_log_is_back(
+    hub, gives_a_node_up
+):
+    hub.tenant.wait_for(server_id := hub.launch(), "ACTIVE")
+    hub.fleet.cut("site-003")
+    other = next(node.name for node in hub.fleet.nodes(PARENT) if node is not hub.far_node)
+    reply = rebuild_after_losing_the_machine(hub, server_id, *[other] * gives_a_node_up)
+    reply.expect(503 if gives_a_node_up else 202)
+
+
+def test_a_later_restore_from_a_file_waits_for_its_recount(hub):
+    hub.tenant.wait_for(server_id := hub.launch(), "ACTIVE")
+    rebuild_after_losing_the_machine(hub, server_id).expect(202)
+    hub.world.run_for(10)
+    hub.fleet.cut("site-003")
+    hub.nodes[0].call(hub.replica.admit_loss, "as after any other restore")
+    hub.world.run_for(10)
+    assert not read_rights(hub.nodes[0].program.homes.local, hub.tenant.project_id).was_covered
+
+
+def test_alone_a_restored_hub_declares_nothing_to_a_recount(hub):
+    hub.tenant.wait_for(hub.launch(), "ACTIVE")
+    hub.office.stop(PARENT)
+    hub.world.run_for(5)
+    hub.nodes[0].call(hub.replica.admit_loss, "its parent's copy lacks this epoch")
+    hub.world.run_for(20)
+
+    def rights():
+        return read_rights(hub.nodes[0].program.homes.local, hub.tenant.project_id)
+
+    assert rights().inherited and rights().declared is None
+    hub.office.start(PARENT)
+    hub.world.run_until(lambda: not rights().inherited, 60)

@@ -6,10 +6,8 @@ from simulation.fleet.fleet import PASSWORD
 from simulation.fleet.images import staging_url
 from skerry.directory.log import is_restoring
 from skerry.directory.taking_back import search_of
-from skerry.images.protocol import Range
 from skerry.mapper import replace
-from skerry.net.rpc import Method
-from skerry.operator.repair import removal, replicas, site_copies
+from skerry.operator.repair import removal, replicas
 from skerry.runtime.errors import Conflict, OutcomeUnknown
 from tests.images.owner import DATA, download, files_on, holders, holding_sites, uploaded
 from tests.images.test_second_site import give_room
@@ -108,15 +106,6 @@ def test_a_keeper_whose_copies_have_rotted_does_not_count(office):
     office.stop(office.first)
     office.run(removal.retire, office.first)
     assert read(office).expect(200).body == DATA
-
-
-def test_a_keeper_that_is_too_old_to_read_its_copy_back_is_not_said_to_lack_it(office, monkeypatch):
-    unknown = Method("images.of_a_later_release", Range, int | None)
-    monkeypatch.setattr(site_copies, "READ_BACK", unknown)
-    office.stop(office.first)
-    with pytest.raises(Conflict, match=f"{office.second} has images.*Upgrade"):
-        office.run(removal.retire, office.first)
-    assert office.run(removal.retire, office.first, give_up_data=True) == []
 
 
 def test_a_staged_copy_stays_until_the_keepers_show_theirs(office):

@@ -41,6 +41,19 @@ class RetiredSites(Record, kw_only=True, frozen=True):
     names: tuple[str, ...] = ()
 
 
+@model("kept_payments", home="site", key=("id",))
+class KeptPayments(Record, kw_only=True, frozen=True):
+    """A hub of one was restored from its parent's log, which has every right that it gave away.
+
+    So each server in that log is still covered, though the hub's idle rights await a recount.
+    """
+
+    id: int = 0
+    former_restore: int
+    restored_at: int = 0
+    """The epochs before and after. The first leader fills in the second."""
+
+
 class Appointment(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The project's centre: the site that places its spare rights. The higher stamp is newer."""
 
@@ -83,7 +96,8 @@ class Rights(Record, kw_only=True, frozen=True):
     kept_before: Keeps = Keeps.ALL
     """As the project's region was restored. It binds until the ledger has counted again."""
     was_covered: bool = False
-    """Since the site's restore, the project has been within its limit with all this use counted."""
+    """Since the site's restore, the project has been within its limit with all this use counted.
+    Or that restore cannot have uncovered any of it: see `KeptPayments`."""
 
     @property
     def keeps(self) -> Keeps:

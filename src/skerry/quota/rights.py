@@ -20,6 +20,7 @@ from skerry.models.quota import (
     Appointment,
     Era,
     Keeps,
+    KeptPayments,
     Pair,
     ReserveHolder,
     RetiredSites,
@@ -56,7 +57,20 @@ def _after_restores(reader: Reader, rights: Rights) -> Rights:
         era=rights.era,
         incarnation=reader.restored_at,
         centre=rights.centre,
+        was_covered=_stays_covered(reader, rights),
     )
+
+
+def _stays_covered(reader: Reader, before: Rights) -> bool:
+    kept, epochs = reader.get(KeptPayments, 0), (before.incarnation, reader.restored_at)
+    was_covered = not before.inherited and (before.was_covered or not before.incarnation)
+    return was_covered and kept is not None and (kept.former_restore, kept.restored_at) == epochs
+
+
+def date_kept_payments(tx: Transaction) -> None:
+    """For `Homes.before_leading`, so that no later restore of this state is taken for that one."""
+    if (kept := tx.get(KeptPayments, 0)) and not kept.restored_at:
+        tx.put(kept, restored_at=tx.restored_at)
 
 
 def _debt(rights: Rights) -> Size:
@@ -240,7 +254,7 @@ class Purse:
             raise AssertionError(f"it would spend more than it holds: {rights}")
         log.error("a site had spent more quota than it held: %s", rights)
         self.owes_statement = True
-        return replace(rights, inherited=rights.inherited + debt)
+        return replace(rights, inherited=rights.inherited + debt, was_covered=False)
 
     def _drain(self) -> None:
         """In this very transaction, or the next launch could spend past a lowered limit."""

@@ -25,7 +25,7 @@ from skerry.quota.idle.gossip import Gossip
 from skerry.quota.lookout import Lookout
 from skerry.quota.policy import Policy
 from skerry.quota.region import SET_LIMITS, LimitChange
-from skerry.quota.rights import read_rights
+from skerry.quota.rights import date_kept_payments, read_rights
 from skerry.quota.runner import Runner
 from skerry.quota.step import Site
 from skerry.quota.usage import (
@@ -52,7 +52,7 @@ class SiteQuota:
         knows_its_use: Callable[[], bool],
         is_in_doubt: Callable[[Transaction], bool],
     ) -> None:
-        self._homes, self._copy = homes, tokens.copy
+        self._homes, self._copy, self._knows_its_use = homes, tokens.copy, knows_its_use
         # By project: the launches and notes that came before its record.
         self._early: dict[str, list[Parked]] = {}
         ledger_of = partial(project_region, homes.topology)
@@ -82,6 +82,7 @@ class SiteQuota:
         self.lookout = Lookout(homes, self._expect_launch)
         view = partial(site_view, tokens, homes.group, knows_its_use)
         homes.serve_read(READ_SITE, view, nodes_and_operators)
+        homes.before_leading(date_kept_payments)
         homes.while_leading(partial(self._runner.lead, self._take_up))
         homes.while_leading(self._join_the_map)
 
@@ -115,7 +116,9 @@ class SiteQuota:
         record is a resize, so the project must be within its limit now, and not only once.
         """
         rights = read_rights(reader, project_id)
-        if not reader.restored_at or (rights.was_covered and not (rights.inherited or grows)):
+        # An unheard host may have a guest that took this one's rights while its hub was alone.
+        is_covered = rights.was_covered and (not rights.inherited or self._knows_its_use())
+        if not reader.restored_at or (is_covered and not grows):
             return
         if rights.inherited or rights.keeps is Keeps.RESERVE:
             raise Unavailable(

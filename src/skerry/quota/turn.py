@@ -98,7 +98,9 @@ class Turn(Hand):
             or step.now >= memory.state_at
             or (rights.awaits_ledger and memory.state_at == math.inf)
         ):
-            self.send(self.ledger, purse.statement(site.knows_its_use()), purse.owes_statement)
+            # Its count would write off the rights that cover its parent's copy of an earlier epoch.
+            may_count = site.knows_its_use() and not (rights.incarnation and site.is_alone())
+            self.send(self.ledger, purse.statement(may_count), purse.owes_statement)
             memory.state_at = step.now + SLOW_RETRY_S if rights.awaits_ledger else math.inf
         purse.save()
         with only_advice(site.runtime):

@@ -17,6 +17,7 @@ from skerry.net.rpc import Rpc
 from skerry.runtime import Runtime
 from skerry.runtime.errors import SkerryError, cause_of
 from skerry.store.files import ReplicaFiles
+from skerry.store.formats import format_in
 from skerry.store.machine import Effect, Machine, decode_effect
 from skerry.store.raft import Raft
 from skerry.store.snapshot import Chunks, SnapshotHead, pieces_of
@@ -126,6 +127,7 @@ class Compaction:
             self._machine.outcomes.highest_ms,
             self._machine.tables.layers.size,
             self._machine.applied - self._machine.written,
+            format_in(self._raft.state),
         )
 
     def _start(self, work: Callable[[], Coroutine[Any, Any, None]]) -> None:

@@ -27,6 +27,8 @@ import msgspec
 from skerry.runtime import Runtime
 from skerry.runtime.disk import BootMemory, Disk
 from skerry.runtime.errors import Conflict, Invalid, cause_of
+from skerry.runtime.release import FORMAT
+from skerry.store.formats import format_in
 from skerry.store.frames import SALT_BYTES, Damaged, FrameReader, FrameWriter
 from skerry.store.log import Log
 from skerry.store.messages import Base, Count, HardState, Write
@@ -38,7 +40,7 @@ MAGIC = b"SKERRLOG"
 MIN_ZEROS_AHEAD_BYTES = 4 << 10
 MAX_ZEROS_AHEAD_BYTES = 128 << 10
 # Far more than a file's header and its first record, which names the group.
-LABEL_BYTES = 16 << 10
+LABEL_BYTES = 64 << 10
 # What a bad sector gives, and what ext4, XFS and btrfs give for their own damage.
 BAD_DISK = (errno.EIO, errno.EBADMSG, errno.EUCLEAN)
 
@@ -56,10 +58,14 @@ class Loaded(NamedTuple):
 
 
 class _LogFile:
-    def __init__(self, generation: int, writer: FrameWriter, used: int, size: int) -> None:
+    def __init__(
+        self, generation: int, writer: FrameWriter, used: int, size: int, group_format: int
+    ) -> None:
         self.generation, self.name, self.writer = generation, f"log-{generation}", writer
         self.used, self.size = used, size
         self.has_clean_tail = used == size
+        # As its header is known to state it.
+        self.group_format = group_format
 
 
 class ReplicaFiles:
@@ -69,7 +75,7 @@ class ReplicaFiles:
         self._current: _LogFile | None = None
         self._prepared: _LogFile | None = None
         self._newest_generation = 0
-        self._count = 0
+        self._count = self._group_format = 0
         self._unfinished: bytes | None = None
         self._loaded_frame: tuple[str, int, bytes] | None = None
         self.snapshot_bytes = 0
@@ -108,10 +114,11 @@ class ReplicaFiles:
         if snapshot is not None:
             self.snapshot_bytes = 0
             await self._disk.replace(f"snapshot-{generation}", map(self._measure, snapshot))
-        writer = FrameWriter(self.new_salt())
-        start = writer.header(MAGIC) + writer.frame(self._group)
+        writer, group_format = FrameWriter(self.new_salt()), self._group_format
+        start = writer.header(MAGIC, group_format) + writer.frame(self._group)
         await self._disk.replace(f"log-{generation}", [start])
-        self._prepared = _LogFile(generation, writer, len(start), len(start))
+        self._prepared = _LogFile(generation, writer, len(start), len(start), group_format)
+        self.is_ready &= group_format >= FORMAT
 
     def new_salt(self) -> bytes:
         return self._runtime.secret_bytes(SALT_BYTES)
@@ -119,12 +126,21 @@ class ReplicaFiles:
     async def append(self, write: Write) -> None:
         """After an OSError the same write must be given again, and no other before it."""
         await self._rewrite_loaded_frame()
+        self._group_format = min(format_in(write.state), FORMAT)
         if write.base is None and self._current is None:
             await self.prepare(None)
             self._current = self._prepared
+        await self._shut_out_older_releases(self._prepared if write.base else self._current)
         await self.begin_append(write)
         self.finish_append(write)
-        self.is_ready = True
+        logs = filter(None, (self._current, self._prepared))
+        self.is_ready = all(file.group_format >= FORMAT for file in logs)
+
+    async def _shut_out_older_releases(self, file: _LogFile | None) -> None:
+        """Before the write that tells of the group's new format. A header lies in one sector."""
+        if file and file.group_format < self._group_format >= FORMAT:
+            await self._disk.write_synced(file.name, 0, file.writer.header(MAGIC, FORMAT))
+            file.group_format = FORMAT
 
     def begin_append(self, write: Write) -> asyncio.Future[None]:
         file = self._prepared if write.base else self._current
@@ -238,7 +254,9 @@ class ReplicaFiles:
             return None
         snapshot = await self._load_snapshot(generation, has_snapshot, log.base)
         log.handed = log.last
-        self._current = _LogFile(generation, frames.writer(), frames.offset, len(data))
+        self._current = _LogFile(
+            generation, frames.writer(), frames.offset, len(data), frames.version
+        )
         self._loaded_frame = self._current.name, last_start, data[last_start:last_end]
         self._count = count
         return Loaded(state, log, snapshot)

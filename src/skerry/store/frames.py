@@ -5,6 +5,9 @@
 
 The chain keeps a leftover frame from passing as the next one. The random salt lets a reader look
 past a bad frame for a good one, which tells damage from a write that a crash cut short.
+
+The version is 1, or the format of the release that a group has moved on to. The layout is the same,
+but an older release refuses such a file, whose records it would spoil.
 """
 
 import struct
@@ -14,6 +17,7 @@ from zlib import crc32
 import msgspec
 
 from skerry.runtime.errors import Invalid
+from skerry.runtime.release import FORMAT, V0_9
 
 T = TypeVar("T")
 
@@ -25,6 +29,10 @@ _CRC = struct.Struct(">I")
 _encode = msgspec.msgpack.Encoder().encode
 
 
+def version_for(group_format: int) -> int:
+    return group_format if group_format >= V0_9 else FORMAT_VERSION
+
+
 class Damaged(Invalid):
     """Stored bytes are not what was written."""
 
@@ -33,8 +41,8 @@ class FrameWriter:
     def __init__(self, salt: bytes, previous_crc: int = 0) -> None:
         self._salt, self._crc = salt, previous_crc
 
-    def header(self, magic: bytes) -> bytes:
-        header = _HEADER.pack(magic, FORMAT_VERSION, self._salt)
+    def header(self, magic: bytes, group_format: int = 0) -> bytes:
+        header = _HEADER.pack(magic, version_for(group_format), self._salt)
         return header + _CRC.pack(crc32(header))
 
     def frame(self, record: Any) -> bytes:
@@ -52,11 +60,12 @@ class FrameReader:
         if data[_HEADER.size : self.offset] != _CRC.pack(crc32(header)):
             raise Damaged("The file's header fails its checksum.")
         found, version, self._salt = _HEADER.unpack(header)
-        if version != FORMAT_VERSION:
+        if version != version_for(min(version, FORMAT)):
             raise Invalid(
-                f"The file has format {version}, and this Skerry reads format {FORMAT_VERSION}."
-                " Nothing was changed. Use the version of Skerry that wrote it."
+                f"The file has format {version}, which this Skerry cannot read. Nothing was"
+                " changed. Use the version of Skerry that wrote it."
             )
+        self.version: int = version
         if found != magic:
             raise Damaged(f"The file is not of the kind {magic.decode()}.")
 

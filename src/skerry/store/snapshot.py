@@ -27,6 +27,8 @@ class SnapshotHead(msgspec.Struct, frozen=True):
     keys: Count
     # How many entries at its end were of no transaction, such as those of elections.
     unwritten: Count = 0
+    # The release's format that its group had moved on to.
+    group_format: Count = 0
 
 
 _HEAD = msgspec.msgpack.Decoder(SnapshotHead)
@@ -50,7 +52,7 @@ def chunks_of(pairs: Iterable[tuple[bytes, bytes]]) -> Iterator[dict[bytes, byte
 def pieces_of(head: SnapshotHead, chunks: Chunks, salt: bytes) -> Iterator[bytes]:
     """Small enough that making one on another thread does not hold up the event loop."""
     writer = FrameWriter(salt)
-    yield writer.header(MAGIC) + writer.frame(head)
+    yield writer.header(MAGIC, head.group_format) + writer.frame(head)
     yield from map(writer.frame, chunks)
 
 

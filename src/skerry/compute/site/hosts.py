@@ -21,6 +21,7 @@ from skerry.models.archives import NamedHost
 from skerry.models.far_ports import TunnelKey, key_of
 from skerry.models.fencing import Bmc
 from skerry.models.filters import KEY_SIZES
+from skerry.models.formats import group_uses
 from skerry.models.hosts import (
     FAILING_AT,
     NUMBERS_PER_SITE,
@@ -34,7 +35,7 @@ from skerry.models.layouts import HostLayout, Layout
 from skerry.models.servers import Server, Shape
 from skerry.net.topology import Group
 from skerry.runtime.errors import Conflict, Invalid, NotFound
-from skerry.runtime.release import V0_7
+from skerry.runtime.release import V0_7, V0_9, VERSION
 
 MAX_HOSTS = 2000
 MAX_HOST_UNITS = 2**40
@@ -80,6 +81,7 @@ def register(tx: Transaction, site: Group, specs: Sequence[HostSpec]) -> list[Ho
         told = replace(host, real_guests=spec.real_guests, hypervisor=spec.hypervisor)
         told = replace(told, physical=spec.shape, ip=spec.ip or host.ip)
         if isinstance(spec, Greeting):
+            _refuse_downgrade(tx, host, spec.format)
             told = replace(told, format=spec.format or (V0_7 if spec.has_serial else 0))
             told = replace(told, system_uuid=spec.system_uuid and str(spec.system_uuid))
         told = replace(told, capacity=told.capacity_at(ratios), up=host.up and not told.trouble)
@@ -88,6 +90,15 @@ def register(tx: Transaction, site: Group, specs: Sequence[HostSpec]) -> list[Ho
             tx.put(TunnelKey(host=spec.name, key=spec.tunnel_key))
         registered.append(note_layout(tx, host, spec.layout))
     return registered
+
+
+def _refuse_downgrade(reader: Reader, host: Host, agents_format: int) -> None:
+    """An older agent would make a guest anew without whatever it does not know."""
+    if host.guests and agents_format < V0_9 <= host.format and group_uses(reader, V0_9):
+        raise Conflict(
+            f"{host.name} has guests, and has run a later release than this agent's. Nothing was "
+            f"changed. Install version {VERSION} there, and restart the agent."
+        )
 
 
 def note_restart(tx: Transaction, names: list[str]) -> None:

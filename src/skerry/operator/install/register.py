@@ -28,6 +28,8 @@ from skerry.operator.install.new_groups import plan_additions, resized_hosts
 from skerry.runtime.errors import Conflict, Invalid, NotFound
 
 FORMAT_VERSION = 1
+# 0.8.0 refuses such a register, as it would drop each parent from it.
+WITH_HUBS = 2
 LOCK_TIMEOUT_S = 30.0
 _SCHEMA = f"""
 CREATE TABLE groups (name TEXT PRIMARY KEY, body BLOB NOT NULL, published INTEGER NOT NULL);
@@ -66,8 +68,8 @@ class Register:
             (version,) = self.db.execute("PRAGMA user_version").fetchone()
         except sqlite3.DatabaseError as error:
             raise Invalid(f"Cannot read {path / 'register.db'}: {error}.") from None
-        if version != FORMAT_VERSION:
-            raise Invalid(f"{path} has format {version}, and this program reads {FORMAT_VERSION}.")
+        if version not in (FORMAT_VERSION, WITH_HUBS):
+            raise Invalid(f"{path} has format {version}. Use the version of Skerry that wrote it.")
 
     @classmethod
     def create(cls, path: Path, inventory: Inventory) -> "Register":
@@ -203,6 +205,8 @@ class Register:
             group = replace(group, awaits_start=self._awaits_start(group))
             group = replace(group, former_housings=self._former_housings(group))
             self._note_former_version(group.name)
+            if group.parent:
+                self.db.execute(f"PRAGMA user_version = {WITH_HUBS}")
             with contextlib.suppress(NotFound):
                 self.founders(group.name)
             self.db.execute(

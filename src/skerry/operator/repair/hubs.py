@@ -6,13 +6,17 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from skerry.hubs.protocol import AnyReplica, holdings, places
+from skerry.mapper.schema import encode_record
+from skerry.models.quota import KeptPayments
 from skerry.net.topology import Group
 from skerry.operator.repair.crew import Crew, listed
 from skerry.runtime.errors import Conflict, Invalid, Unavailable
+from skerry.store.frames import SALT_BYTES
 from skerry.store.interface import Status
 from skerry.store.messages import node_of
 from skerry.store.operations import salvage_backup
-from skerry.store.snapshot import read_head
+from skerry.store.snapshot import Snapshot, read_head, read_snapshot
+from skerry.store.tables import RESTORED_AT
 
 # With no parent named, each hub takes the one with the fewest hubs among so many of the nearest.
 NEAREST_PARENTS = 3
@@ -93,4 +97,14 @@ async def newest_at_parent(
     }
     best = max(ends, key=ends.__getitem__)
     crew.tell(f"took the state of {node_of(best) or best}, which ends at entry {ends[best][1]}")
+    if best == newest and len(hub.members) == 1 and not given_up:
+        return _with_kept_payments(backups[best], crew.rpc.runtime.secret_bytes(SALT_BYTES))
     return backups[best]
+
+
+def _with_kept_payments(backup: bytes, salt: bytes) -> bytes:
+    """A hub of one pays only what its keeper has stored. A far voter may lag."""
+    head, values = read_snapshot(backup)
+    kept = KeptPayments(former_restore=int(values.get(RESTORED_AT, 0)))
+    values[KeptPayments.schema.key_of(kept)] = encode_record(kept)
+    return b"".join(Snapshot(replace(head, keys=len(values)), values).pieces(salt))

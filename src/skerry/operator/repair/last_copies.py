@@ -16,11 +16,10 @@ from skerry.images.protocol import LEAST_COPIES
 from skerry.images.settling import ADD_KEEPERS, KEEPING_SITES
 from skerry.images.stock import KEPT_AT, Kept, Stock
 from skerry.models.images import ImageFile
-from skerry.net.topology import group_of
 from skerry.operator.connection import CALLS_AT_ONCE, MAP_TIMEOUT_S
 from skerry.operator.repair.crew import Crew, listed
 from skerry.operator.repair.site_copies import LOOK_AGAIN_S, reads_back, stock_of
-from skerry.runtime.errors import OTHER_VERSION, Conflict, SkerryError
+from skerry.runtime.errors import Conflict, SkerryError
 from skerry.store.interface import Status
 
 
@@ -38,10 +37,7 @@ async def hand_over(crew: Crew, site: str, give_up: bool) -> list[str]:
         await survey.run()
         alone = [image for image in survey.images.values() if not survey.holders(image)]
         if give_up:
-            alone = [image for image in alone if image.id not in survey.too_old]
             return None
-        short = (image.id for image in survey.short_of_copies())
-        _require_upgrade(site, {old for each in short for old in survey.too_old.get(each, ())})
         _refuse_to_lose(site, alone, survey.unseen_regions())
         if not (copying := await survey.add_keepers()):
             _refuse_one_copy(site, survey.short_of_copies())
@@ -51,14 +47,6 @@ async def hand_over(crew: Crew, site: str, give_up: bool) -> list[str]:
 
     await crew.until(f"other sites to take the images of {site}", obstacle)
     return sorted(image.id for image in alone)
-
-
-def _require_upgrade(site: str, too_old: set[str]) -> None:
-    if too_old:
-        raise Conflict(
-            f"{listed(too_old)} has images that {site} kept, but needs 0.8.0 to check them. {site} "
-            "was not retired. Upgrade those sites with `skerry restart`, and run this again."
-        )
 
 
 def _refuse_to_lose(site: str, alone: list[Kept], unseen: set[str]) -> None:
@@ -103,8 +91,6 @@ class _Survey:
         self._read_back = read_back
         self._others = [group for group in self._topology.sites() if group.name != site]
         self.images: dict[str, Kept] = {}
-        # By image, the sites that say that they have it, but whose release cannot read it back.
-        self.too_old: dict[str, set[str]] = {}
         # The groups whose whole catalog was read.
         self._heard: set[str] = set()
         # By site, and then by node.
@@ -163,9 +149,7 @@ class _Survey:
                 is_sound = await reads_back(self._crew.rpc, node, image.file)
         except SkerryError as error:
             return self._crew.tell(f"{node} did not check its copy of {image.id}: {error}")
-        if is_sound is None:
-            self.too_old.setdefault(image.id, set()).add(group_of(node))
-        elif is_sound:
+        if is_sound:
             self._read_back.add((node, image.file.name))
         else:
             self._crew.tell(f"{node} has a damaged copy of {image.id}.")
@@ -214,7 +198,7 @@ class _Survey:
 
     async def _read(self, group: str) -> None:
         read, cursor = self._crew.operator.homes.read, None
-        try:
+        with suppress(SkerryError):
             while True:
                 async with self._turns:
                     page = await read(group, KEPT_AT, (self._site, cursor), MAP_TIMEOUT_S)
@@ -223,9 +207,6 @@ class _Survey:
                 if (cursor := page.cursor) is None:
                     break
             if not page.is_restoring:
-                self._heard.add(group)
-        except SkerryError as error:
-            if OTHER_VERSION in error.message:  # 0.6.0 keeps no image's data.
                 self._heard.add(group)
 
     def _note(self, image: Kept) -> None:

@@ -12,7 +12,7 @@ from skerry.net.rpc import Rpc
 from skerry.net.topology import group_of
 from skerry.operator.connection import MAP_TIMEOUT_S
 from skerry.operator.repair.crew import Crew, listed
-from skerry.runtime.errors import OTHER_VERSION, Conflict, SkerryError
+from skerry.runtime.errors import Conflict, SkerryError
 
 LOOK_AGAIN_S = 1.0
 
@@ -22,7 +22,7 @@ async def await_copies(crew: Crew, leaving: str) -> None:
     site, shown = group_of(leaving), set[tuple[str, str]]()
 
     async def is_sound(node: str, file: ImageFile) -> bool:
-        if (node, file.name) not in shown and await reads_back(crew.rpc, node, file) is not False:
+        if (node, file.name) not in shown and await reads_back(crew.rpc, node, file):
             shown.add((node, file.name))
         return (node, file.name) in shown
 
@@ -72,16 +72,11 @@ async def stock_of(rpc: Rpc, node: str, names: list[str]) -> Stock:
     return stock
 
 
-async def reads_back(rpc: Rpc, node: str, file: ImageFile) -> bool | None:
-    """A seal says only that a file was once whole. None from 0.7.0, which can show no more."""
+async def reads_back(rpc: Rpc, node: str, file: ImageFile) -> bool:
+    """A seal says only that a file was once whole."""
     first: int | None = 0
-    try:
-        while first is not None and first < blocks_in(file.size):
-            first = await rpc.call(node, READ_BACK, Range(file, first), CALL_TIMEOUT_S)
-    except SkerryError as error:
-        if f"does not serve {READ_BACK.name!r}" in error.message:
-            return None
-        raise
+    while first is not None and first < blocks_in(file.size):
+        first = await rpc.call(node, READ_BACK, Range(file, first), CALL_TIMEOUT_S)
     return first is not None
 
 
@@ -94,12 +89,7 @@ async def _files_at(crew: Crew, group: str) -> list[ImageFile] | None:
     """Those of its active images. None if it has none, and no image is `saving` there either."""
     files, has_uploads, cursor = list[ImageFile](), False, None
     while crew.group(group).kind == "site":
-        try:
-            page = await crew.operator.homes.read(group, KEPT_AT, (group, cursor), MAP_TIMEOUT_S)
-        except SkerryError as error:
-            if OTHER_VERSION in error.message:  # 0.6.0 keeps no image's data.
-                break
-            raise
+        page = await crew.operator.homes.read(group, KEPT_AT, (group, cursor), MAP_TIMEOUT_S)
         files += (image.file for image in page.images)
         has_uploads |= page.has_uploads
         if (cursor := page.cursor) is None:

@@ -16,7 +16,7 @@ from skerry.node.care.orders import Inspect, Learn, MakeTokenKey, Report, UseTok
 from skerry.operator.install.inventory import Machine
 from skerry.operator.install.token_keys import signing_with, still_lapsing, withdrawing
 from skerry.operator.repair.crew import Crew, Failures, listed
-from skerry.runtime.errors import OTHER_VERSION, OutcomeUnknown, SkerryError
+from skerry.runtime.errors import OutcomeUnknown
 
 # A forged token is tried against each of its signer's keys, so rotations must not pile them up.
 MAX_LAPSING_KEYS = 8
@@ -79,12 +79,8 @@ async def _reseal(crew: Crew, nodes: list[Machine]) -> Failures:
     """A node that has switched keeps its old key only in memory, so BMCs' passwords come first."""
 
     async def at_site_of(node: Machine) -> None:
-        try:
-            while await crew.operator.homes.write(node.group, bmcs.RESEAL, None):
-                pass
-        except SkerryError as error:
-            if OTHER_VERSION not in error.message:
-                raise
+        while await crew.operator.homes.write(node.group, bmcs.RESEAL, None):
+            pass
 
     one_each = {node.group: node for node in nodes if node.role == "site"}
     _, failed = await crew.each(list(one_each.values()), at_site_of)
