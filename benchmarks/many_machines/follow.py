@@ -1,6 +1,7 @@
 """The script that one machine follows. The first machines hold the fleet, and the rest load it."""
 
 import math
+import threading
 import time
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
@@ -11,7 +12,7 @@ import psutil
 import uvloop
 import zstandard
 
-from benchmarks.many_machines import bundle, faults
+from benchmarks.many_machines import bundle, faults, stalls
 from benchmarks.many_machines.lists import read_lists
 from benchmarks.many_machines.meeting import Meeting, host_meeting
 from benchmarks.many_machines.placement import spare_site
@@ -71,6 +72,9 @@ class Script:
         address = plan.settings.machines[0], self.port
         with ExitStack() as stack:
             if self.machine < self._holders:
+                here = plan.on_machine(self.machine)
+                self._record.sites = sorted({each.site for each in here if each.role == "site"})
+                stack.enter_context(stalls.echoing(self.port, plan.settings.machines[self.machine]))
                 stack.callback(keep_errors, self._lab, self.out)
                 stack.callback(self._lab.down)
             if self.machine == 0:
@@ -169,10 +173,17 @@ class Script:
         )
         self._record.timed = start + self.warmup_s, start + self.warmup_s + self.seconds
         self.tell(f"timing from Unix time {self._record.timed[0]:.0f} for {self.seconds:g} s")
+        self._watcher = threading.Thread(target=self._watch_for_stalls, args=self._record.timed)
+        self._watcher.start()
         return start
+
+    def _watch_for_stalls(self, began: float, ended: float) -> None:
+        peer = self._plan.settings.machines[(self.machine + 1) % self._holders], self.port
+        self._record.stalls = stalls.watch(began, ended, self.directory, peer)
 
     def _await_the_end(self) -> None:
         """A machine that was lost under the load may have been meant to be."""
+        self._watcher.join()
         with suppress(Unavailable):
             self._meeting.hear()
         self.tell("the run has ended")

@@ -17,6 +17,7 @@ from msgspec import Struct
 
 from benchmarks.many_machines.faults import Fault
 from benchmarks.many_machines.profiles import PROFILE_S, Profile, profile_busiest
+from benchmarks.many_machines.stalls import Stall
 from skerry.lab.bench import machines, usage
 from skerry.lab.bench.machines import MachineUse, Reading
 from skerry.lab.control import Lab
@@ -58,6 +59,9 @@ class Record(Struct):
     memory_mb: dict[str, float] = {}
     links: dict[str, list[int]] = {}
     profiles: list[Profile] = []
+    stalls: list[Stall] = []
+    # Those that have a node here.
+    sites: list[str] = []
     # Only the first machine keeps these.
     faults: list[Fault] = []
     # How many lists of the empty fleet had each status.

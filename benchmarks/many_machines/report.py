@@ -8,10 +8,10 @@ from statistics import fmean
 import msgspec
 import zstandard
 
-from benchmarks.many_machines import profiles
+from benchmarks.many_machines import profiles, stalls
 from benchmarks.many_machines.faults import Fault
 from benchmarks.many_machines.records import Record, Span, cores_by_role
-from skerry.lab.bench.calls import PERIOD_S
+from skerry.lab.bench.calls import OWN_SITE_LAUNCH, PERIOD_S
 from skerry.lab.bench.figures import Figures
 from skerry.lab.bench.headlines import columns
 from skerry.lab.bench.machines import INDEX_NODES, MachineUse, spread
@@ -52,10 +52,21 @@ def merged(folder: Path) -> tuple[list[str], bool]:
     for role in sorted({role for record in fleet for role in record.links}):
         counts = [count for record in fleet for count in record.links.get(role, ())]
         lines.append(f"links of {role} at the end of the timing: {spread(counts)}")
+    lines += ["", *_stalls(records, parts, result)]
     for fault in records[0].faults:
         lines += ["", *_under(fault, result.figures)]
     lines += [*profiled, *_with_the_fleet(result, fleet).lines()]
     return lines, not (result.wrong or lacking)
+
+
+def _stalls(records: list[Record], parts: dict[str, bytes], result: Result) -> list[str]:
+    least_ms, slowest = result.figures.percentile_ms(OWN_SITE_LAUNCH, 99), []
+    for sender in (record for record in records if f"part-{record.part}.json" in parts):
+        for launch in Result.combined([parts[f"part-{sender.part}.json"]]).figures.slow:
+            if launch.took_ms >= least_ms:
+                holders = [record.machine for record in records if launch.site in record.sites]
+                slowest.append((launch, [sender.machine, *holders]))
+    return stalls.table({r.machine: r.stalls for r in records}, result.seconds, slowest)
 
 
 def _while_empty(records: list[Record]) -> list[str]:

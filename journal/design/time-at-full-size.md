@@ -234,3 +234,13 @@ Each is one run of the stated peak with a giant at 9% spare, timed for 120 s, wi
 
 **The run at 5,000 is no valid figure.** Two of the ten loads could not finish their last check, which lists every server, and the report counts those as two wrong answers.
 A first try ended in its fill, as a large site that is numbered past 1,024 gets a default network of a /22. The second try had that changed to a /18 on its machines. The lab now numbers its hubs last.
+
+## Questions at 300 sites, for the tail
+
+The 250 ms at 300 sites predates the door, the new index and the placing of sites by their load. Its slowest launches were put down to starved machines by a mean, and never one by one.
+
+1. What is the p99 on today's code?
+2. How many of the slowest launches fell in a moment when a core, the disk or the network of their machines stood still? Probes now record those moments.
+3. What did the others wait for?
+
+One machine cannot carry the whole peak. The fleet needs about 90 cores and room for its bursts, so it gets 44 machines of 8 cores, and the load eight.

@@ -23,7 +23,7 @@ def test_the_parts_of_a_run_add_up_to_who_had_the_slowest_launches():
         figures = Figures()
         for _ in range(count):
             figures.add(OWN_SITE_LAUNCH, sum(parts))
-            breakdown.note(figures, sum(parts), breakdown.Parts(*parts), tenant, site)
+            breakdown.note(figures, sum(parts), breakdown.Parts(*parts), tenant, site, 1)
         return json.dumps(Result(1, 10, 2, figures, {}, {}, {}).as_json()).encode()
 
     quick = part("small", "oslo", 980, (0, 0, 0, 1, 1, 2, 0))

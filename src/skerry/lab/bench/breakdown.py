@@ -1,11 +1,18 @@
 """Where the time of launches at their own site went, and who had the slowest ones."""
 
 import math
+import time
 from collections import Counter, defaultdict
 from typing import NamedTuple
 
 from skerry.lab.bench.client import Answer
-from skerry.lab.bench.figures import Figures, bucket_of
+from skerry.lab.bench.figures import (
+    MOST_SLOW_LAUNCHES,
+    SLOW_LAUNCH_MS,
+    Figures,
+    SlowLaunch,
+    bucket_of,
+)
 
 # These begin the names of series. Each goes on with a name, a bar and the launch's largest part.
 BY_TENANT, BY_SITE = "by ", "at "
@@ -42,7 +49,13 @@ def server_timing(answer: Answer) -> dict[bytes, float]:
     return {name: float(duration) for name, _, duration in named if duration}
 
 
-def note(figures: Figures, took_ms: float, parts: Parts, tenant: str, site: str) -> None:
+def note(
+    figures: Figures, took_ms: float, parts: Parts, tenant: str, site: str, burst: int
+) -> None:
+    """For a launch that has just ended."""
+    if took_ms >= SLOW_LAUNCH_MS and len(figures.slow) < MOST_SLOW_LAUNCHES:
+        due, rounded = time.time() - sum(parts) / 1000, [round(ms, 1) for ms in parts]
+        figures.slow.append(SlowLaunch(due, took_ms, site, tenant, burst, rounded))
     figures.add_parts(took_ms, parts)
     cause = _NAMES[parts.index(max(parts))]
     figures.add(f"{BY_TENANT}{tenant}|{cause}", took_ms)

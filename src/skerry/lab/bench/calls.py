@@ -152,7 +152,7 @@ class Calls:
             self._time_by_company(burst, due, took_ms, outcome)
             if self.timed_from <= due < self.timed_until:
                 parts = breakdown.Parts.of(answer, due, sent_at, tried_at, ended_at)
-                self._time_parts(books, site, took_ms, parts)
+                self._time_parts(books, site, took_ms, parts, burst)
         elif outcome != OVER_QUOTA:
             beyond_ms = took_ms - self._fleet.round_trip_ms(entry, site)
             self._time(FAR_LAUNCH, due, beyond_ms)
@@ -355,13 +355,15 @@ class Calls:
             self._count_by_second(PARTIAL, due)
         return age_ms / 1000, is_whole
 
-    def _time_parts(self, books: Books, site: int, took_ms: float, parts: breakdown.Parts) -> None:
+    def _time_parts(
+        self, books: Books, site: int, took_ms: float, parts: breakdown.Parts, burst: Burst
+    ) -> None:
         tenant, kind = books.tenant, self._workload.kind
         is_named = tenant.share >= NAMED_SHARE or tenant.is_slice
         who = f"tenant {tenant.number}" if is_named else "small tenants"
         self.figures.add(RIGHTS_WAIT, parts.rights)
         where = self._fleet.sites[site]["name"]
-        breakdown.note(self.figures, took_ms, parts, f"{who} of {kind}", where)
+        breakdown.note(self.figures, took_ms, parts, f"{who} of {kind}", where, burst.size)
 
     def _time_by_company(self, burst: Burst, due: float, took_ms: float, outcome: str) -> None:
         self._time(ALONE if burst == LONE else IN_BURST, due, took_ms)

@@ -6,12 +6,23 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from itertools import zip_longest
-from typing import Any
+from typing import Any, NamedTuple
 
 # Durations are kept in buckets 1% wide and reported by the upper edge.
 _BUCKETS_PER_E = 100
 _SMALLEST_MS = 0.01
 MAX_EXAMPLES = 20
+# Launches that took this long are also kept one by one, up to so many in each process.
+SLOW_LAUNCH_MS, MOST_SLOW_LAUNCHES = 50, 5000
+
+
+class SlowLaunch(NamedTuple):
+    due: float  # The Unix time.
+    took_ms: float
+    site: str
+    tenant: str
+    burst: int
+    parts: list[float]
 
 
 @dataclass
@@ -22,12 +33,14 @@ class Figures:
     error_examples: dict[str, str] = field(default_factory=dict)
     # For the launches in each bucket, the sum of each part of their time.
     parts: dict[int, list[float]] = field(default_factory=dict)
+    slow: list[SlowLaunch] = field(default_factory=list)
 
     @classmethod
     def from_json(cls, stored: dict[str, Any]) -> "Figures":
         figures = cls(defaultdict(Counter), Counter(stored["counts"]), stored["wrong_examples"])
         figures.error_examples = stored["error_examples"]
         figures.parts = {int(bucket): sums for bucket, sums in stored.get("parts", {}).items()}
+        figures.slow = [SlowLaunch(*launch) for launch in stored.get("slow", ())]
         for series, buckets in stored["durations"].items():
             figures.durations[series].update({int(bucket): n for bucket, n in buckets.items()})
         return figures
@@ -61,6 +74,7 @@ class Figures:
         for bucket, sums in other.parts.items():
             self._sum_parts(bucket, sums)
         self.counts.update(other.counts)
+        self.slow += other.slow
         self.wrong_examples = (self.wrong_examples + other.wrong_examples)[:MAX_EXAMPLES]
         self.error_examples |= other.error_examples
 

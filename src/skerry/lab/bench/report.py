@@ -8,14 +8,13 @@ import msgspec
 
 from skerry.lab.bench import breakdown, machines
 from skerry.lab.bench.calls import OWN_SITE_LAUNCH, WAITED_FOR_RIGHTS
-from skerry.lab.bench.figures import Figures
+from skerry.lab.bench.figures import SLOW_LAUNCH_MS, Figures
 from skerry.lab.bench.headlines import KIND, columns, headlines, shown, table
 from skerry.lab.bench.machines import MachineUse
 from skerry.lab.bench.usage import FLEET_ROLES
 from skerry.runtime.errors import Invalid
 
 PERCENTS = (50, 95, 99, 99.9, 100)
-SLOW_LAUNCH_MS = 50
 # Own-site launches, split finely. Only the JSON form has them.
 _FINE = ("second ", "period ", KIND, breakdown.BY_TENANT, breakdown.BY_SITE)
 
