@@ -244,3 +244,8 @@ The 250 ms at 300 sites predates the door, the new index and the placing of site
 3. What did the others wait for?
 
 One machine cannot carry the whole peak. The fleet needs about 90 cores and room for its bursts, so it gets 44 machines of 8 cores, and the load eight.
+
+### Is the stolen CPU the price of waking a core?
+
+In that run the hosts took 17% of the CPU at the median machine, but under 2% just before, while every core was kept busy. Few of the stalls were long.
+So the hosts may be slow to wake an idle core, which a site's own servers would not be. Six machines with 42 sites can show that, if idle loops keep their cores awake in every other period of one run.
