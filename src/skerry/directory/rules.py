@@ -29,6 +29,7 @@ from skerry.models.directory import (
     User,
 )
 from skerry.models.endings import Ending
+from skerry.models.formats import V0_9, fleet_uses
 from skerry.models.kept_room import RoomReserve
 from skerry.models.server_sets import ServerSet
 from skerry.net.topology import Group, Topology, group_of
@@ -73,6 +74,8 @@ def vet(
     """Refuse the change, or return the record as it is to be stored."""
     either = after or before
     assert either is not None
+    if "manager" in _roles_in(after) and not fleet_uses(context.tx, V0_9):
+        raise Unavailable("The manager role needs the whole fleet upgraded. Nothing was done.")
     if isinstance(either, Ending):
         return _ending(context, either, is_new=before is None)
     if rule := _TENANT_RULES.get(type(either)):
@@ -143,6 +146,12 @@ def left_by(tx: Transaction, kind: type[User | Project], its_id: str) -> Iterato
         owned = (KeyPair, ApplicationCredential, Revocation, Grant)
     for each in owned:
         yield from tx.query(each).where(**{f"{kind.schema.name}_id": its_id})
+
+
+def _roles_in(record: DirectoryRecord | None) -> tuple[Role, ...]:
+    if isinstance(record, ApplicationCredential):
+        return record.role, *record.named_roles
+    return record.roles if isinstance(record, Grant) else ()
 
 
 def _since(record: Any) -> int:

@@ -22,8 +22,8 @@ MAX_FLAVOR_ACCESS = 5000
 # Cluster API makes a failure domain of each, and a cluster may have 100.
 MAX_PROJECT_SITES = 100
 
-Role = Literal["admin", "member", "reader"]
-ROLES: tuple[Role, ...] = ("admin", "member", "reader")
+Role = Literal["admin", "manager", "member", "reader"]
+ROLES: tuple[Role, ...] = ("admin", "manager", "member", "reader")
 """Strongest first; each implies those after it."""
 
 Name = Annotated[str, Meta(min_length=1, max_length=255)]

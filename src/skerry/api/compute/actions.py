@@ -200,7 +200,8 @@ ACTIONS: dict[str, tuple[Callable[[Call, Raw], orders.Action], int]] = {
     "evacuate": (_evacuate, 200),
     "os-resetState": (_reset_state, 202),
 }
-ADMIN_ACTIONS = ("migrate", "os-migrateLive", "evacuate", "os-resetState")
+ADMIN_ACTIONS = ("evacuate", "os-resetState")
+MANAGER_ACTIONS = ("migrate", "os-migrateLive")
 UNSUPPORTED_ACTIONS = {
     name: feature
     for feature, names in {
@@ -236,8 +237,8 @@ async def run_action(call: Call) -> Response:
         return await _change_group(call, argument, is_leaving=name.startswith("remove"))
     if name not in ACTIONS:
         raise await _refusal(call, name)
-    if name in ADMIN_ACTIONS:
-        call.request.caller.require("admin")
+    if name in ADMIN_ACTIONS + MANAGER_ACTIONS:
+        call.request.caller.require("admin" if name in ADMIN_ACTIONS else "manager")
     parse, status = ACTIONS[name]
     server = await act(call, action := parse(call, argument))
     if isinstance(action, orders.Rebuild):

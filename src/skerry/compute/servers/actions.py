@@ -290,7 +290,10 @@ class Actions:
 def _check_rights(caller: Caller, server: Server, action: Action) -> None:
     if caller.is_admin:
         return
-    caller.require("admin" if type(action) in _FOR_ADMINS else "member", server.project_id)
+    if isinstance(action, Migrate | MigrateLive) and action.host is None:
+        caller.require("manager", server.project_id)
+    else:
+        caller.require("admin" if type(action) in _FOR_ADMINS else "member", server.project_id)
     if server.locked_by is None or isinstance(action, Lock | Snapshot):
         return
     if isinstance(action, Unlock):
