@@ -13,5 +13,7 @@ Found by the simulator's `guests` seeds 175 and 1975, before any release had liv
 
 **Tests.** In `tests/compute/test_live_migration.py`, those of a forgotten move's copy and of a move that went on at one end.
 
-**Left.** If a move's source is lost or fenced while the target refuses every change, the server ends at the target's paused copy, as the manual says. The simulator calls that a lack of progress,
-in 2 of the `guests` seeds from 4000 to 4259, such as 4016. The check is unchanged.
+**A third cause,** found by seeds 4016 and 4119. If a move's source was lost or fenced after it had let go, the server ended at the target's paused copy. The check was right to object: the source may have been told to run on,
+so an unpause would have run the same memory a second time, and over a volume that had changed since. That copy now loses its power, and keeps its disk. The check is unchanged.
+
+**A second reading** found that only one of the three places that stop a copy kept the mark of one that had never run, and that a server with no guest could fall back to such a copy before its source's. They now share one function and one rank.

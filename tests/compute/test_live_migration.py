@@ -143,6 +143,32 @@ def test_a_fence_ends_each_stage_and_erases_nothing_in_doubt(
     assert len(site.guests_of(server_id)) == (1 if status == "ACTIVE" else 2)
 
 
+@pytest.mark.parametrize("stage", [live.DEPARTING, live.STAYING])
+@pytest.mark.parametrize(
+    ("action", "status", "powers"),
+    [
+        ("confirmResize", "SHUTOFF", {HOST_2: "stopped"}),
+        ("revertResize", "ACTIVE", {HOST_1: "running"}),
+    ],
+)
+def test_memory_that_a_fenced_source_may_have_outrun_never_runs(
+    site, server_id, stage, action, status, powers
+):
+    fail(site, operations.TAKE_OVER)
+    run_until(site, server_id, stage)
+    site.switch_off(HOST_1)
+    site.change(HOST_1, fenced=True)
+    site.admin.wait_for(server_id, "VERIFY_RESIZE")
+    site.switch_on(HOST_1)
+    site.change(HOST_1, fenced=False)
+    site.world.run_for(10)
+    assert site.powers_of(server_id) == {HOST_1: "stopped", HOST_2: "stopped"}
+    assert site.admin.act(server_id, action).status < 300
+    site.admin.wait_for(server_id, status)
+    assert site.powers_of(server_id) == powers
+    site.assert_books_balance()
+
+
 @pytest.mark.parametrize("stage", STAGES)
 def test_a_delete_ends_each_stage(site, server_id, stage):
     run_until(site, server_id, stage)
@@ -221,6 +247,18 @@ def test_a_move_that_went_on_at_one_end_is_not_dropped_at_the_other(site, server
     site.world.run_for(30)
     site.admin.wait_for(server_id, "ACTIVE")
     assert site.powers_of(server_id) == {site.host_of(server_id): "running"} == {HOST_2: "running"}
+
+
+def test_a_manager_moves_its_projects_servers_but_names_no_host(site):
+    manager = site.fleet.new_tenant("managed", role="manager")
+    own, other = manager.boot(1, site.name), site.admin.boot(1, site.name)
+    source = site.host_of(own)
+    manager.act(other, "os-migrateLive", ANY_HOST).expect(404)
+    manager.act(own, "os-migrateLive", ANY_HOST | {"host": HOST_2}).expect(403)
+    manager.act(own, "os-resetState", {"state": "error"}).expect(403)
+    manager.act(own, "os-migrateLive", ANY_HOST).expect(202)
+    manager.wait_for(own, "ACTIVE")
+    assert site.host_of(own) != source
 
 
 def test_what_cannot_move_is_refused_with_the_reason(site, server_id):

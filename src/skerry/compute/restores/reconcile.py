@@ -167,7 +167,7 @@ class Reconciler:
         copies = _unknown_copies(tx, server_id)
         if not copies:
             return
-        claim, copy = max(copies, key=lambda each: each[1].generation)
+        claim, copy = max(copies, key=lambda each: _rank(each[1]))
         is_fenced = claims.host_named(tx, claim.host).fenced
         if is_fenced or copy.is_on or groups.is_bound_elsewhere(tx, server, claim.host):
             return
@@ -251,6 +251,9 @@ class Reconciler:
     ) -> None:
         """Or a confirmation, which also comes by itself, could destroy the live guest."""
         books = self._books
+        if guest and guest.is_on and guest.operation.has_never_run:
+            claims.instruct(tx, claim, guest := left_copies.stopped(guest))
+            claim = claims.claim_on(tx, claim.host, server.id)
         if guest and claims.host_named(tx, claim.host).real_guests:
             server = self._measure_move(tx, server, claim, guest)
         move = server.move
@@ -344,7 +347,8 @@ class Reconciler:
         if server.status != "ERROR" or is_in_doubt:
             at_rest = replace(seen, status=STATUS_AT_REST[guest.power])
             seen = at_rest if is_as_recorded else in_error(tx, seen, CHANGED)
-        if guest.is_on and attachments.as_found(seen, guest) != seen:
+        is_barred = guest.operation.has_never_run or attachments.as_found(seen, guest) != seen
+        if guest.is_on and is_barred:
             seen = power.start(tx, seen, "stop")
         if seen != server:
             engine.save(tx, self._books, seen)

@@ -5,9 +5,9 @@ server has those already. A superseded one is kept stopped.
 """
 
 from skerry.compute import attachments, claims
+from skerry.compute.servers import left_copies
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.hosts import Claim, Guest, Host
-from skerry.models.operations import SET_ASIDE, SET_ASIDE_UNRUN
 from skerry.quota import SiteQuota
 
 
@@ -29,11 +29,9 @@ class Strays:
 
     def set_aside(self, tx: Transaction, host: str, guest: Guest, is_seen: bool = True) -> None:
         """It is stopped under its own generation, or it would become the newest copy."""
-        copy = replace(attachments.set_aside(tx, host, guest), task="")
-        if is_seen and guest.is_on:
-            stop = SET_ASIDE_UNRUN if guest.operation.has_never_run else SET_ASIDE
-            copy = replace(copy, power="stopped", task=stop.code)
-        self.hold(tx, host, copy)
+        copy = attachments.set_aside(tx, host, guest)
+        needs_order = (is_seen and guest.is_on) or guest.operation.has_never_run
+        self.hold(tx, host, left_copies.stopped(copy) if needs_order else replace(copy, task=""))
 
     def supersede(self, tx: Transaction, claim: Claim) -> None:
         """Set an unknown guest aside, as a newer copy of it has been found."""

@@ -11,7 +11,7 @@ from skerry.compute.server_groups import groups
 from skerry.compute.servers.lifecycle import DELETING
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.hosts import Claim, Guest, Host
-from skerry.models.operations import SET_ASIDE
+from skerry.models.operations import SET_ASIDE, SET_ASIDE_UNRUN
 from skerry.models.servers import Server
 
 # Of those that a server was evacuated from, so that a restored site can fence them again.
@@ -23,7 +23,7 @@ def leave(tx: Transaction, server: Server, claim: Claim) -> Server:
     if claim.guest is None or server.power == "absent":
         claims.release(tx, claim)
         return server
-    claims.entomb(tx, claim, _stopped(claim.guest))
+    claims.entomb(tx, claim, stopped(claim.guest))
     evacuated_from = ((claim.host, claim.guest.generation), *server.evacuated_from)[:HOSTS_KEPT]
     return replace(server, left_on=(claim.host, *server.left_on), evacuated_from=evacuated_from)
 
@@ -31,12 +31,12 @@ def leave(tx: Transaction, server: Server, claim: Claim) -> Server:
 def stop(tx: Transaction, claim: Claim) -> None:
     """For one end of a move. It keeps its claim, as the server may yet stay on it."""
     assert claim.guest is not None
-    claims.instruct(tx, claim, _stopped(claim.guest))
+    claims.instruct(tx, claim, stopped(claim.guest))
 
 
 def keep(tx: Transaction, tombstone: Claim, found: Guest) -> None:
     if found.is_on:
-        claims.instruct(tx, tombstone, _stopped(found))
+        claims.instruct(tx, tombstone, stopped(found))
     elif tombstone.guest != found:
         claims.withdraw(tx, tombstone, found)
 
@@ -57,7 +57,7 @@ def as_told(reader: Reader, claim: Claim) -> Claim:
     is_wanted = claim.evacuated_at or (server and server.task != DELETING and not was_never_used)
     host = reader.get(Host, claim.host)
     if is_wanted and host and host.fenced and not host.gives_up_disks:
-        return replace(claim, guest=_stopped(claim.guest))
+        return replace(claim, guest=stopped(claim.guest))
     return claim
 
 
@@ -74,5 +74,6 @@ def to_return_to(reader: Reader, server: Server) -> Claim | None:
     return claim if is_open and not groups.is_bound_elsewhere(reader, server, host.name) else None
 
 
-def _stopped(guest: Guest) -> Guest:
-    return replace(guest, power="stopped", task=SET_ASIDE.code)
+def stopped(guest: Guest) -> Guest:
+    stop = SET_ASIDE_UNRUN if guest.operation.has_never_run else SET_ASIDE
+    return replace(guest, power="stopped", task=stop.code)

@@ -103,8 +103,12 @@ def _not_departed(tx: Transaction, _: Books, server: Server, answer: Answer) -> 
     if answer.blame != "nobody" and answer.power != "absent":
         return _stay(tx, server, answer)
     left_copies.stop(tx, answer.claim)
-    server = with_fault(tx, replace(server, power="paused"), f"{answer.error} {_OUT_OF_DATE}")
-    return confirm.awaiting(tx, server)
+    # The source may have run on, so the target's memory must never run, least of all on a volume.
+    target = claims.claim_on(tx, move_of(server).target, server.id)
+    assert target.guest is not None
+    left_copies.stop(tx, replace(target, guest=replace(target.guest, task=operations.RECEIVE.code)))
+    server = with_fault(tx, server, f"{answer.error} {_OUT_OF_DATE}")
+    return confirm.found_with(confirm.awaiting(tx, server), "stopped")
 
 
 def _take_over(tx: Transaction, _: Books, server: Server, __: Answer) -> Server:
