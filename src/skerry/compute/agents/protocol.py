@@ -16,6 +16,7 @@ from skerry.models.hosts import Guest, HostImages, Ratios
 from skerry.models.images import ImageFile
 from skerry.models.ports import NicSetup
 from skerry.models.servers import Power
+from skerry.models.volumes import VolumeOrder, VolumeReport
 from skerry.net.rpc import Method
 
 MAX_REPORTS = 256
@@ -57,6 +58,8 @@ class Welcome(msgspec.Struct, frozen=True):
     unheard: tuple[str, ...] = ()
     # It serves `ARCHIVE`, which a leader of 0.8.0 does not.
     has_archives: bool = False
+    # Those of its hosts that have orders for `VOLUME_ORDERS` to give.
+    with_volumes: tuple[str, ...] = ()
 
 
 class Inventory(msgspec.Struct, frozen=True):
@@ -135,6 +138,7 @@ class News(msgspec.Struct, frozen=True, array_like=True):
     serial_asks: tuple[SerialAsk, ...] = ()
     # The agent carries out none of the instructions unless it has stored this.
     piece: Piece | None = None
+    volumes: tuple[VolumeOrder, ...] = ()
 
 
 class Setup(msgspec.Struct, frozen=True):
@@ -232,6 +236,18 @@ EXCHANGE = Method[Exchange, News]("agent.exchange", Exchange, News)
 # Takes a host, a server's id and whether the image is wanted, at any replica.
 BLUEPRINT = Method[tuple[str, str, bool], Blueprint](
     "agent.blueprint", tuple[str, str, bool], Blueprint
+)
+# Takes the session and a host that has attached. News has the orders after `Welcome.revision`.
+VOLUME_ORDERS = Method[tuple[int, str], list[VolumeOrder]](
+    "agent.volume_orders", tuple[int, str], list[VolumeOrder]
+)
+# Takes the session. It returns once they are committed.
+VOLUME_REPORTS = Method[tuple[int, list[VolumeReport]], None](
+    "agent.volume_reports", tuple[int, list[VolumeReport]], None
+)
+# Takes a new volume's front and its id, at any replica. None if its image has no data.
+VOLUME_IMAGE = Method[tuple[str, str], ImageSource | None](
+    "agent.volume_image", tuple[str, str], ImageSource | None
 )
 STOCK = Method[Stock, list[StageOrder]]("agent.stock", Stock, list[StageOrder])
 CONSOLE_POLL = Method[ConsolePoll, ConsoleAsk | None](
