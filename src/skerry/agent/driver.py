@@ -6,6 +6,7 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from skerry.agent.serial_port import SerialPort
+from skerry.agent.volumes import VolumeDriver
 from skerry.compute.agents.protocol import Blueprint, Setup
 from skerry.compute.orders import HostSpec
 from skerry.models.hosts import Guest, Ratios
@@ -44,6 +45,9 @@ def unsized(guest: Guest) -> Guest:
 class Driver(Protocol):
     @property
     def hosts(self) -> list[HostSpec]: ...
+
+    @property
+    def volumes(self) -> VolumeDriver: ...
 
     def guests(self, host: str) -> list[Guest]:
         """Each guest, as the last instruction that took effect on it, with the power last seen

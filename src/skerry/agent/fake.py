@@ -11,6 +11,7 @@ from skerry.agent.driver import GuestFailure, fits, pins_lacked
 from skerry.agent.fake_layout import fake_layout
 from skerry.agent.fake_serial import FakePort
 from skerry.agent.record import Event, RecordFile, read_events
+from skerry.agent.volumes import FakeVolumes, VolumeDriver
 from skerry.compute.agents.protocol import Blueprint, Setup
 from skerry.compute.orders import HostSpec
 from skerry.images.formats import blank_qcow2
@@ -44,6 +45,7 @@ class FakeHypervisor:
         self._layouts = {host.name: host.layout or fake_layout(host.shape) for host in hosts}
         self.hosts = [msgspec.structs.replace(h, layout=self._layouts[h.name]) for h in hosts]
         self.faults = faults or Faults()
+        self.volumes: VolumeDriver = FakeVolumes()
         self.overcommit_attempts: list[Event] = []
         self.on_applied: Callable[[str, Guest], None] | None = None
         # What each guest was created with, by host and server. It is never written to the record.

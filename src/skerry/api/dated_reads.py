@@ -25,9 +25,12 @@ _FROM_NO_COPY = re.compile(
     r"|/placement/.*"
     r"|/fleet/v1(/login|/groups/.*|/quotas/\{project_id\})?"
     r"|(/network/v2\.0/floatingips|/compute/v2\.1/os-floating-ips)/.*"
+    r"|/volume/v3/volumes/\{id\}.*"
 )
 # Sites answer these. They rest on a copy only if they read a project's networks.
-_MAY_BE_EXACT = re.compile(r"/network/v2\.0/(ports.*|floatingips)|/compute/v2\.1/os-floating-ips")
+_MAY_BE_EXACT = re.compile(
+    r"/network/v2\.0/(ports.*|floatingips)|/compute/v2\.1/os-floating-ips|/volume/v3/volumes.*"
+)
 
 
 class DatedReads:

@@ -11,6 +11,7 @@ from skerry.compute.attachments.interface import SiteFacts
 from skerry.compute.attachments.pins.books import require_private_for_nics
 from skerry.compute.attachments.ports import ways_out
 from skerry.compute.attachments.ports.late import LateNics
+from skerry.compute.attachments.volumes.rows import vouch
 from skerry.compute.claims import host_named
 from skerry.compute.idempotency import keys
 from skerry.compute.launching.drivers import RunsOn
@@ -252,8 +253,10 @@ class Launches:
                 create(in_order[i], host_named(tx, hosts[i]), offers, i, name)
                 for i, name in enumerate(names)
             ]
-        if launch.has_stored_image:
+        if servers[0].has_stored_image:
             vouchers.note(tx, self._tokens, servers[0], owner.user_id, launch.token)
+        for mount in servers[0].volumes:
+            vouch(tx, self._tokens, mount.volume_id, owner.user_id, launch.token)
         ids = tuple([server.id for server in servers])
         rows = () if tx.peer.site == self._site else tuple(servers)
         made = Launched(ids, servers[0].reservation_id, rows, tx.was_postponed)
@@ -317,7 +320,7 @@ class Launches:
             has_user_data=order.user_data is not None,
             has_setup=has_setup,
             image_minimum=launch.image_minimum,
-            has_stored_image=launch.has_stored_image,
+            has_stored_image=launch.has_stored_image and bool(order.image_id),
             launch_key=order.idempotency_key,
             left_default_group=bool(groups) and DEFAULT_GROUP not in groups,
             other_groups=groups and tuple(name for name in groups if name != DEFAULT_GROUP),

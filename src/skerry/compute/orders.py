@@ -12,6 +12,7 @@ from skerry.models.hosts import Host, Hypervisor
 from skerry.models.layouts import Layout
 from skerry.models.ports import KnownNames, NicOrder
 from skerry.models.servers import Server, Shape
+from skerry.models.volumes import DiskOrder
 
 
 class LaunchOrder(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -45,6 +46,10 @@ class LaunchOrder(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
     # It goes to the site with room that is nearest to this one, and within that round trip of it.
     near: str | None = None
     within_ms: float | None = None
+    # If one of these is its root, it has no `image_id`.
+    disks: tuple[DiskOrder, ...] = ()
+    # The project whose volumes and quota those are.
+    disks_of: str = ""
 
 
 class Launched(msgspec.Struct, frozen=True, array_like=True):

@@ -10,6 +10,8 @@ from skerry.compute.agents.consoles import CONSOLE, Consoles
 from skerry.compute.agents.dead_boots import DeadBoots
 from skerry.compute.agents.images import serve_images
 from skerry.compute.agents.sessions import Sessions
+from skerry.compute.attachments.volumes.changes import serve_volumes
+from skerry.compute.attachments.volumes.hosts import VolumeHosts
 from skerry.compute.fencing.fencer import serve_fencing
 from skerry.compute.filters import FilterFeed
 from skerry.compute.idempotency import keys
@@ -107,6 +109,8 @@ class Compute:
         serve_status(homes, tokens, SetKeeper(homes))
         self.sessions = sessions = Sessions(homes, tokens, books, Reconciler(books))
         serve_blueprints(homes, tokens)
+        serve_volumes(homes, tokens, sessions.gate)
+        VolumeHosts(homes, tokens, sessions, scheduler.standing)
         FilterFeed(homes)
         serve_images(homes, gate, books)
         Consoles(homes, tokens)
@@ -447,7 +451,8 @@ class Compute:
                     f"that near {order.near}. Nothing was done."
                 )
         flavor = await self._flavor(caller, order.flavor_id)
-        image = await self._image(caller, order.image_id)
+        has_root = order.disks and any(disk.is_root for disk in order.disks)
+        image = None if has_root else await self._image(caller, order.image_id)
         launch = launch_of(order, flavor, image, request_id)
         key = None if order.key_name is None else await self._public_key(caller, order.key_name)
         rule = None

@@ -24,10 +24,16 @@ KEPT_FOR_S = 120.0
 
 def note(tx: Transaction, tokens: Tokens, server: Server, user_id: str, token: str) -> None:
     """For a server that is to be built from stored data. A set's launch has no token."""
-    image = tx.get(Image, server.image_id)
-    if not (image and is_admitted(image, site_number_of(server.id))):
+    note_image(tx, tokens, server.image_id, site_number_of(server.id), user_id, token)
+
+
+def note_image(
+    tx: Transaction, tokens: Tokens, image_id: str, site: int | None, user_id: str, token: str
+) -> None:
+    image = tx.get(Image, image_id)
+    if not (image and is_admitted(image, site)):
         sealed, user_id = (tokens.seal(token), user_id) if token else ({}, "")
-        tx.put(ImageVoucher(image_id=server.image_id, user_id=user_id, sealed_token=sealed))
+        tx.put(ImageVoucher(image_id=image_id, user_id=user_id, sealed_token=sealed))
 
 
 class Vouchers:

@@ -30,9 +30,12 @@ DEFAULT_LIMITS = {
     "port": 4000,
     "floatingip": 500,
 }
+# Cinder's, which sites are granted as they are ports.
+VOLUME_LIMITS = {"volumes": 500, "gigabytes": 10_000}
+ALL_LIMITS = DEFAULT_LIMITS | VOLUME_LIMITS
 # Those that sites make, each within the allowance that the region has granted it.
-Allowed = Literal["port", "floatingip"]
-ALLOWED_KINDS: tuple[Allowed, ...] = ("port", "floatingip")
+Allowed = Literal["port", "floatingip", "volumes", "gigabytes"]
+ALLOWED_KINDS: tuple[Allowed, ...] = ("port", "floatingip", "volumes", "gigabytes")
 
 Counts = dict[Allowed, Annotated[int, Meta(ge=0)]]
 Limits = dict[str, Annotated[int, Meta(ge=-1, lt=2**31)]]
@@ -146,7 +149,7 @@ class Plan(Struct, frozen=True, omit_defaults=True):
     version: int = 0
     # By id, oldest first.
     items: dict[str, AnyItem] = {}
-    # Those that differ from DEFAULT_LIMITS.
+    # Those that differ from ALL_LIMITS.
     limits: Limits = {}
     # What is about to be removed, and so takes no new use, with the version that first said so.
     closing: dict[str, int] = {}
@@ -195,7 +198,7 @@ class Plan(Struct, frozen=True, omit_defaults=True):
 
     def limit(self, kind: str) -> int:
         """-1 is no limit."""
-        return self.limits.get(kind, DEFAULT_LIMITS[kind])
+        return self.limits.get(kind, ALL_LIMITS[kind])
 
 
 @model("network_names", home="any", key=("project_id",), indexes=[("id_prefix",)], is_cached=True)

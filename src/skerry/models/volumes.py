@@ -4,7 +4,27 @@ A volume's *front* is the one host that reads and writes it. It is the guest's h
 that has a copy. It acknowledges a write only when every current copy has it.
 """
 
+import random
+from typing import Literal
+
 import msgspec
+
+from skerry.mapper import Record, model
+from skerry.models.servers import new_id
+
+# Cinder's types, each with its number of copies.
+TYPES = {"Default": 2, "single-copy": 1}
+MAX_SIZE_GB = 16_384
+# A guest's root, its config drive and its flavor's disks may have the four before these.
+ROOT_DEVICE, DEVICES = "vda", tuple(f"vd{letter}" for letter in "efghijklmnopqrst")
+
+Task = Literal["creating", "attaching", "detaching", "extending"]
+
+
+def new_volume_id(site_number: int, now_ms: int, source: random.Random) -> str:
+    """A guest finds a disk by the first 20 characters of its id, so those hold only seconds of the
+    time, and 28 random bits."""
+    return new_id(site_number, now_ms // 1000 << 16 | source.getrandbits(16), source)
 
 
 class VolumeOrder(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -24,7 +44,7 @@ class VolumeOrder(msgspec.Struct, frozen=True, array_like=True, gc=False):
     joining: str | None = None
     # It has no data yet, and only so may a current copy's host make its file.
     is_new: bool = False
-    # While it is new, the front writes this image to it before any guest has it.
+    # While it is new, the front writes this image to it. No guest gets a new volume.
     image_id: str | None = None
     # The front gives it to this guest as that device, such as "vdb", whether that runs or not. A
     # guest with no image boots from "vda". With None, the front takes it from any that has it.
@@ -34,7 +54,7 @@ class VolumeOrder(msgspec.Struct, frozen=True, array_like=True, gc=False):
     standby: str | None = None
     # The host is to keep nothing of it. Without this, a copy that is not listed above stays idle.
     erases: bool = False
-    # Of the other hosts above, as `Hypervisor.address`. It is filled in when the order is sent.
+    # Of the other hosts above, as `Hypervisor.address`.
     addresses: dict[str, str] = {}
 
 
@@ -60,3 +80,90 @@ class VolumeReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     error: str | None = None
     # If the host has stored a higher turn than the order's, that turn. It then does nothing.
     later_turn: int = 0
+
+
+class NewVolume(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    size_gb: int
+    copies: int = 2
+    image_id: str | None = None
+    name: str | None = None
+    description: str | None = None
+    metadata: dict[str, str] = {}
+
+
+class DiskOrder(msgspec.Struct, frozen=True, omit_defaults=True):
+    """A volume that a server is to have: one that exists, or else a new one."""
+
+    volume_id: str = ""
+    new: NewVolume | None = None
+    is_root: bool = False
+    ends_with_server: bool = False
+    tag: str | None = None
+
+
+@model("volume", home="site", key=("id",), indexes=[("project_id", "id"), ("goes_to",)])
+class Volume(Record, kw_only=True, frozen=True):
+    """One that was made with no zone has no copies, and no data, until it is first attached."""
+
+    id: str
+    project_id: str
+    user_id: str
+    site: str
+    created_at: int
+    updated_at: int
+    size_gb: int
+    # How many it should have.
+    copies: int
+    image_id: str | None
+    is_bootable: bool
+    name: str | None
+    description: str | None
+    metadata: dict[str, str]
+    # It ends when the front has carried out its order.
+    task: Task | None = None
+    # Why it cannot be used.
+    fault: str | None = None
+    # A host has a later turn than its site knows. No copy is then dropped, rebuilt or erased.
+    is_in_doubt: bool = False
+    server_id: str | None = None
+    device: str = ""
+    attached_at: int = 0
+    # Its server's host, and any to which that is moving.
+    guest_host: str | None = None
+    standby: str | None = None
+    # These are as in its orders.
+    is_new: bool = True
+    turn: int = 0
+    front: str = ""
+    current: tuple[str, ...] = ()
+    joining: str | None = None
+    # It had no copies, and has been given to that site for good. This row is only its description.
+    goes_to: str | None = None
+
+    @property
+    def holders(self) -> tuple[str, ...]:
+        return (*self.current, self.joining) if self.joining else self.current
+
+    @property
+    def status(self) -> str:
+        return "error" if self.fault else self.task or ("in-use" if self.server_id else "available")
+
+
+@model("volume_claim", home="site", key=("host", "volume_id"), indexes=[("volume_id",)])
+class VolumeClaim(Record, kw_only=True, frozen=True):
+    """A host's latest order, and the room of any copy that it has. That is part of `Host.used`."""
+
+    host: str
+    volume_id: str
+    reserved_gb: int
+    order: VolumeOrder
+    # When its copy last failed, by the wall clock.
+    failed_ms: int = 0
+
+
+@model("volume_trail", home="site", key=("id",))
+class VolumeTrail(Record, kw_only=True, frozen=True):
+    """Both ends of a volume's one move keep this, so that no late message can bring it back."""
+
+    id: str
+    site: str

@@ -1,4 +1,4 @@
-"""A site makes ports and floating addresses only within what its project's region has granted."""
+"""A site makes ports, floating addresses and volumes only within what their region has granted."""
 
 from skerry.models.plans import Allowed, Counts, Join, Plan, Share
 
@@ -19,8 +19,8 @@ def idle_in(share: Share, kind: Allowed) -> int:
     return allowance_of(share, kind) - share.used.get(kind, 0)
 
 
-def has_room(share: Share, kind: Allowed) -> bool:
-    return idle_in(share, kind) > 0 and kind not in share.overdrawn
+def has_room(share: Share, kind: Allowed, amount: int = 1) -> bool:
+    return idle_in(share, kind) >= amount and kind not in share.overdrawn
 
 
 def is_low(holder: Join | Share, kind: Allowed, used: Counts) -> bool:

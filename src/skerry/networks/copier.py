@@ -77,6 +77,7 @@ class _Waiter:
     token: str
     # Its request's, so the earliest is of the one that has waited longest over all its tries.
     deadline: float
+    amount: int
     outcome: asyncio.Future[SkerryError | None] = field(default_factory=asyncio.Future)
 
 
@@ -134,7 +135,7 @@ class Copier:
         await self._homes.write_now(lambda tx: shares.join(tx, project_id, readiness.for_ports))
         if (project_id, kind) not in self._next_rounds:
             self._homes.runtime.keep("prepare for a project", self._run_rounds, project_id, kind)
-        waiter = _Waiter(token, deadline)
+        waiter = _Waiter(token, deadline, readiness.amount)
         self._next_rounds.setdefault((project_id, kind), []).append(waiter)
         await asyncio.wait([waiter.outcome], timeout=max(left_s - ANSWER_EARLY_S, left_s / 2))
         if not waiter.outcome.done():
@@ -160,7 +161,7 @@ class Copier:
                 elif isinstance(kind, Lack):
                     await self._seeker.gain(due[-1].token, project_id, kind, len(due))
                 else:
-                    await self._gain_room(due[-1].token, project_id, kind, len(due))
+                    await self._gain_room(due[-1].token, project_id, kind, due)
             except SkerryError as error:
                 refusal = error
             for waiter in _in_turn(due):
@@ -172,22 +173,24 @@ class Copier:
         if last and self._awaited.get((project_id, kind)) is last:
             del self._awaited[project_id, kind]
 
-    async def _gain_room(self, token: str, project_id: str, kind: Allowed, count: int) -> None:
+    async def _gain_room(self, token: str, project_id: str, kind: Allowed, due: _Round) -> None:
         """The quota is used up only if sites that say the same twice have that many between them.
 
         The region's books cannot show it, as an allowance may be idle, or on its way to a site.
+        It gains the least that any of them needs, and the others then ask again.
         """
         homes, now = self._homes, self._homes.runtime.clock.monotonic
         seen, silent, ends_at = dict[str, Holding](), list[str](), now() + errands.TIMEOUT_S
-        while not self._has_room(project_id, kind):
+        least, most = min(each.amount for each in due), sum(each.amount for each in due)
+        while not self._has_room(project_id, kind, due):
             if kind in (share := shares.share_of(homes.local, project_id)).overdrawn:
                 await homes.write_now(partial(self._give_back, project_id, kind))
             own = seen[homes.site] = _holding(homes.local, project_id, kind)
-            want = Want(token, kind, own.used + 1, own.used + count, homes.site)
+            want = Want(token, kind, own.used + least, own.used + most, homes.site)
             standing = await self._exchange(project_id, want)
             if standing.join.granted.get(kind) != share.granted.get(kind):
                 return  # Another request may have taken it already, and this one then asks again.
-            if self._has_room(project_id, kind):
+            if self._has_room(project_id, kind, due):
                 return
             rivals = {j.site: Recall(token, project_id, kind, want, j) for j in standing.rivals}
             if silent or now() > ends_at:
@@ -200,15 +203,16 @@ class Copier:
                 return  # The site has left the project meanwhile, so the request asks again.
             held[homes.site] = _holding(homes.local, project_id, kind)
             limit = limit_of(shares.confirmed_copy(homes.local, project_id), kind)
-            if sum(each.used for site, each in held.items() if each == seen.get(site)) >= limit:
+            if least + sum(h.used for site, h in held.items() if h == seen.get(site)) > limit:
                 raise edits.over_quota(kind, limit)
             if held == seen:
                 await asyncio.sleep(PAUSE_S)
             seen = held
 
-    def _has_room(self, project_id: str, kind: Allowed) -> bool:
+    def _has_room(self, project_id: str, kind: Allowed, due: _Round) -> bool:
         share = shares.share_of(local := self._homes.local, project_id)
-        return shares.is_confirmed(local, share, for_ports=True) and has_room(share, kind)
+        least = min(each.amount for each in due)
+        return shares.is_confirmed(local, share, for_ports=True) and has_room(share, kind, least)
 
     async def _recall(self, _: Identity, asked: Recall) -> Holding:
         homes, project_id, kind, known = self._homes, asked.project_id, asked.kind, asked.known
@@ -218,9 +222,8 @@ class Copier:
         agrees = known and (known.granted, known.returned) == (share.granted, share.returned)
         if not (agrees and shares.is_confirmed(homes.local, share, for_ports=True)):
             await self._exchange(project_id)
-        keeps_it = (
-            asked.heir and (project_id, kind) in self._awaited and self._has_room(project_id, kind)
-        )
+        due = self._awaited.get((project_id, kind))
+        keeps_it = asked.heir and due and self._has_room(project_id, kind, due)
         if not keeps_it and await homes.write_now(partial(self._give_back, project_id, kind)):
             await self._exchange(project_id, asked.heir)
         return _holding(homes.local, project_id, kind)

@@ -14,6 +14,7 @@ from skerry.models.hosts import MacBlock
 from skerry.models.plans import ChangedItem, NetworkNames, Plan, Share, Use
 from skerry.models.ports import FloatingRow, LateNic, PortRow, Trail
 from skerry.models.servers import Server
+from skerry.models.volumes import Volume
 from skerry.networks import shares
 from skerry.runtime import errands
 from skerry.runtime.errors import SkerryError
@@ -90,7 +91,7 @@ class Departures:
     def _leave(self, project_id: str, tx: Transaction) -> None:
         self._require_all_known(tx)
         site, share = self._homes.site, shares.share_of(tx, project_id)
-        is_used = _has_any(tx, project_id, Use, PortRow, FloatingRow, ChangedItem, LateNic)
+        is_used = _has_any(tx, project_id, Use, PortRow, FloatingRow, ChangedItem, LateNic, Volume)
         names, copy = shares.names_in(tx, project_id), shares.copy_of(tx, project_id) or Plan()
         knows_more = copy.version > names.sequence or shares.deleted_at(tx, share)
         if share.joined_at and not (is_used or knows_more or is_meant(tx, names, site)):

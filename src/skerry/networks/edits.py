@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from skerry.models.filters import DEFAULT_GROUP, FIXED_GROUPS
 from skerry.models.plans import (
+    ALL_LIMITS,
     DEFAULT_LIMITS,
     MAX_MTU,
     MAX_NETWORKS,
@@ -166,9 +167,9 @@ def usable(plan: Plan) -> dict[str, set[str]]:
 
 
 def _limits(limits: Limits) -> Limits:
-    if unknown := sorted(limits.keys() - DEFAULT_LIMITS.keys()):
+    if unknown := sorted(limits.keys() - ALL_LIMITS.keys()):
         raise Invalid(f"There is no quota of {unknown[0][:60]!r}. Nothing was done.")
-    return {kind: limit for kind, limit in limits.items() if limit != DEFAULT_LIMITS[kind]}
+    return {kind: limit for kind, limit in limits.items() if limit != ALL_LIMITS[kind]}
 
 
 def _check_room(before: Plan, after: Plan) -> None:

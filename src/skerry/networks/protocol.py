@@ -165,6 +165,7 @@ class Readiness(Struct, frozen=True, omit_defaults=True):
     project_id: str
     for_ports: bool = False
     needs_room_for: Allowed | Lack | None = None
+    amount: Annotated[int, Meta(ge=1)] = 1
 
 
 class Inquiry(Struct, frozen=True):

@@ -105,11 +105,11 @@ def join(tx: Transaction, project_id: str, for_ports: bool = False) -> Share:
     return tx.put(share, joined_at=share.joined_at or now, ports_at=now * for_ports, turn=now)
 
 
-def require_room(reader: Reader, project_id: str, kind: Allowed) -> None:
+def require_room(reader: Reader, project_id: str, kind: Allowed, amount: int = 1) -> None:
     share = share_of(reader, project_id)
-    if not (is_confirmed(reader, share, for_ports=True) and has_room(share, kind)):
+    if not (is_confirmed(reader, share, for_ports=True) and has_room(share, kind, amount)):
         raise unready(
-            Readiness(project_id, for_ports=True, needs_room_for=kind),
+            Readiness(project_id, for_ports=True, needs_room_for=kind, amount=amount),
             "Other requests took the quota that this site was granted. Nothing was done.",
         )
 

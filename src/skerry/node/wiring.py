@@ -8,7 +8,7 @@ from pathlib import Path
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from skerry.api import compute as compute_api
-from skerry.api import console, fleet, image
+from skerry.api import console, fleet, image, volume
 from skerry.api import identity as identity_api
 from skerry.api import network as network_api
 from skerry.api.compute.server_rows import INDEX_STYLES
@@ -212,6 +212,6 @@ def _site_services(
 
 def _gateway(services: Services) -> Gateway:
     routes = Routes(DatedReads(services))
-    for package in (identity_api, image, compute_api, network_api, fleet, console):
+    for package in (identity_api, image, compute_api, network_api, volume, fleet, console):
         package.add_routes(routes, services)
     return Gateway(services.homes, services.tokens, routes, services.monitoring)

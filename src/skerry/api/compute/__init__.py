@@ -24,6 +24,7 @@ from skerry.api.compute import (
     servers,
     usage,
     versions,
+    volumes,
     zones,
 )
 from skerry.api.compute.calls import ComputeRoutes
@@ -37,7 +38,7 @@ def add_routes(routes: Routes, services: Services) -> None:
     serial_consoles.add_routes(routes, services)
     compute_routes = ComputeRoutes(routes, services)
     for resource in (
-        *(launches, servers, server_lists, actions, labels, history, interfaces),
+        *(launches, servers, server_lists, actions, labels, history, interfaces, volumes),
         *(
             flavors,
             images,

@@ -5,15 +5,15 @@ from skerry.api.compute.fields import unsupported
 from skerry.api.messages import Response
 from skerry.api.routing import Access
 
-_PROXIES = "Nova's old proxies for other services; use the image and network APIs"
+_PROXIES = "Nova's old proxies for other services; use the image, network and volume APIs"
 _COLLECTIONS = {
     "/extensions": "the old list of extensions",
     "/os-networks": _PROXIES,
     "/os-tenant-networks": _PROXIES,
     "/os-floating-ips": _PROXIES,
     "/os-floating-ip-pools": _PROXIES,
-    "/os-volumes": "volumes",
-    "/os-snapshots": "volumes",
+    "/os-volumes": _PROXIES,
+    "/os-snapshots": "snapshots of volumes",
     "/os-hosts": "the old os-hosts API; use os-services and os-hypervisors",
     "/os-instance_usage_audit_log": "the log of usage audits; use os-simple-tenant-usage",
     "/os-server-external-events": "events from other services",
@@ -35,7 +35,8 @@ REFUSED = [
 def add_routes(routes: ComputeRoutes) -> None:
     for method, path, feature in REFUSED:
         routes.add(method, path, _refuse(feature), Access.READER, takes=None)
-    routes.add("POST", "/servers/{id}/os-volume_attachments", _refuse("volumes"), Access.READER)
+    swap = _refuse("swapping a volume")
+    routes.add("PUT", "/servers/{id}/os-volume_attachments/{item}", swap, Access.READER)
 
 
 def _refuse(feature: str) -> CallHandler:

@@ -31,6 +31,7 @@ from skerry.api.compute.fields import (
 from skerry.api.compute.hypervisors import host_named
 from skerry.api.compute.server_view import named_groups
 from skerry.api.compute.servers import view_for
+from skerry.api.compute.volumes import Disk, with_volumes
 from skerry.api.messages import Response, json_response
 from skerry.api.network import sites, whereabouts
 from skerry.api.routing import Access
@@ -62,25 +63,7 @@ def refuse_files_and_signatures(files: list[Any] | None, certificates: list[Any]
         raise Invalid("Skerry checks no image signatures (trusted_image_certificates).")
 
 
-class _Disk(Fields):
-    source_type: Text = ""
-    destination_type: Text = ""
-    uuid: Text = ""
-    boot_index: Numeral | None = None
-    delete_on_termination: Flag = True
-    # Nova's other fields, so that a refusal can name what they would need.
-    volume_size: Numeral | None = None
-    volume_type: Text | None = None
-    guest_format: Text | None = None
-    device_name: Text | None = None
-    device_type: Text | None = None
-    disk_bus: Text | None = None
-    no_device: Flag | None = None
-    tag: Text | None = None
-
-
-_DISK_DETAILS = _Disk.__struct_fields__[_Disk.__struct_fields__.index("volume_size") :]
-_NO_VOLUMES = "Skerry has no volumes: a server boots from an image on local disk."
+_DISK_DETAILS = Disk.__struct_fields__[Disk.__struct_fields__.index("volume_size") :]
 
 
 class _SecurityGroup(Fields):
@@ -115,7 +98,7 @@ class _NewServer(Fields, kw_only=True):
     metadata: Metadata = field(default_factory=dict)
     tags: tuple[Tag, ...] | UnsetType = UNSET
     security_groups: Annotated[tuple[_SecurityGroup, ...], _Few] = ()
-    block_device_mapping_v2: Annotated[tuple[_Disk, ...], _Few] = ()
+    block_device_mapping_v2: Annotated[tuple[Disk, ...], _Few] = ()
     block_device_mapping: list[Any] | None = None
     access_ipv4: Text = field(default="", name="accessIPv4")
     access_ipv6: Text = field(default="", name="accessIPv6")
@@ -144,7 +127,7 @@ async def create(call: Call) -> Response:
     now, times = call.services.homes.runtime.clock.monotonic, Spent()
     began_at, previous = now(), spent.set(times)
     try:
-        launched = await _launch(call, order, body.server.security_groups)
+        launched = await _launch(call, order, body.server)
     finally:
         spent.reset(previous)
         request.reply_headers["Server-Timing"] = _timing(now() - began_at, times)
@@ -164,7 +147,7 @@ async def create(call: Call) -> Response:
     return json_response({"server": server}, 202, {"Location": links[0].href})
 
 
-async def _launch(call: Call, order: LaunchOrder, named: tuple[_SecurityGroup, ...]) -> Launched:
+async def _launch(call: Call, order: LaunchOrder, sent: _NewServer) -> Launched:
     """A repeat gets its first answer, though a group or host that it names has gone since."""
     compute, caller, site = call.services.compute, call.request.caller, order.site
     if order.host and not order.site:
@@ -176,9 +159,13 @@ async def _launch(call: Call, order: LaunchOrder, named: tuple[_SecurityGroup, .
             if first := await compute.first_answer_among(caller, order, every):
                 return first
             raise Invalid(error.message) from None
-    given = [group.name for group in named]
+    given, disks = [group.name for group in sent.security_groups], sent.block_device_mapping_v2
+    if disks and (disks := tuple(disk for disk in disks if disk.is_volume)):
+        order, there = await with_volumes(call, order, disks, site)
+        if not site:
+            order = replace(order, site=(site := there))
     if not order.nics and FIXED_GROUPS.keys() >= set(given):
-        return await _send(call, order, site)
+        return await (_send_resolved if disks else _send)(call, order, site)
     attempt = partial(_send_with_networks, call, order, site, given)
     if not site and launch_networks.is_only_drawn_by_ports(call, order):
         attempt = partial(_send_with_ports, call, order, given)
@@ -269,7 +256,7 @@ async def _send_resolved(call: Call, order: LaunchOrder, site: str | None) -> La
     if there is None and (hinted := launch_networks.hinted_sites(call, order)):
         attempt = partial(_send_hinted, call, order, hinted)
     launched = await call.services.networks.when_ready(caller, there or "", attempt)
-    if order.nics:
+    if order.nics or order.disks:
         await sites.learn_of_ports(call.services, caller.project_id)
     return launched
 
@@ -369,21 +356,24 @@ def _placement(sent: _NewServer) -> tuple[str | None, str | None]:
 
 
 def _image(sent: _NewServer) -> str:
-    """The stock client repeats the image as a mapping onto local disk; no other is possible."""
+    """The stock client repeats the image as a mapping onto local disk. A root volume has none."""
     images = {reference(sent.image)} if sent.image else set()
     if sent.block_device_mapping:
-        raise Invalid(_NO_VOLUMES)
+        raise Invalid("Skerry does not take block_device_mapping. Use block_device_mapping_v2.")
     for disk in sent.block_device_mapping_v2:
-        _check_is_root_image(disk)
-        images.add(disk.uuid)
+        if not disk.is_volume:
+            _check_is_root_image(disk)
+            images.add(disk.uuid or "")
+        elif disk.is_root:
+            return ""
     if len(images) != 1:
         raise Invalid("A server needs exactly one image. Name it in imageRef.")
     return images.pop()
 
 
-def _check_is_root_image(disk: _Disk) -> None:
-    if disk.destination_type != "local" or disk.source_type not in ("image", "blank"):
-        raise Invalid(_NO_VOLUMES)
+def _check_is_root_image(disk: Disk) -> None:
+    if disk.destination_type != "local":
+        raise Invalid("A disk's destination_type is local or volume.")
     if (disk.source_type, str(disk.boot_index)) != ("image", "0"):
         raise Invalid("A launch cannot add a swap or ephemeral disk. Its flavor sets its disks.")
     for name in _DISK_DETAILS:

@@ -26,6 +26,7 @@ ANY_ENDPOINT = "\x01"
 
 _SERVERS, _FLAVORS, _IMAGES = f"{ROOT}/servers/", f"{ROOT}/flavors/", "/image/v2/images/"
 _LINK_TAIL = '"}]'
+_NO_IMAGE = Raw(b'""')
 _NO_ITEMS = Raw(b"[]")
 _NO_MEMBERS = Raw(b"{}")
 _WITH_PROGRESS = frozenset(("ACTIVE", "BUILD", "REBUILD", "RESIZE", "VERIFY_RESIZE"))
@@ -139,7 +140,7 @@ class ServerView:
         row.launched_at = None if launched is None else show_exact_time(launched)
         is_gone = server.status == "DELETED"
         row.terminated_at = show_exact_time(server.updated_at) if is_gone else None
-        row.volumes = _NO_ITEMS
+        row.volumes = self._volumes(server) if server.volumes else _NO_ITEMS
         row.key_name = server.key_name
         row.config_drive = "True" if server.config_drive else ""
         is_plain = not (server.ports or server.own_groups)
@@ -152,6 +153,12 @@ class ServerView:
         if self._is_admin:
             self._add_placement(row, server)
         return row
+
+    def _volumes(self, server: Server) -> Raw:
+        rows: list[dict[str, object]] = [{"id": each.volume_id} for each in server.volumes]
+        for row, each in zip(rows, server.volumes, strict=True) if self._version >= 3 else ():
+            row["delete_on_termination"] = each.ends_with_server
+        return Raw(msgspec.json.encode(rows))
 
     def single(self, server: Server) -> Detail:
         """The reply to a show, which has a little more than a listing's row."""
@@ -177,7 +184,7 @@ class ServerView:
             _embedded_flavor(flavor)
             if version >= 47
             else _pointer(self._base_url, _FLAVORS, flavor.id),
-            _pointer(self._base_url, _IMAGES, server.image_id),
+            _pointer(self._base_url, _IMAGES, server.image_id) if server.image_id else _NO_IMAGE,
             {server.site: (Address(address, 4, "fixed", server.mac),)} if address else _NO_MEMBERS,
             server.metadata,
             _moment(server.created_at // 1000, UTC),

@@ -68,7 +68,6 @@ def add_routes(routes: ComputeRoutes) -> None:
     routes.add("GET", "/servers/{id}/ips", list_addresses, Access.READER)
     routes.add("GET", "/servers/{id}/ips/{network}", list_addresses_on, Access.READER)
     routes.add("GET", "/servers/{id}/os-security-groups", list_security_groups, Access.READER)
-    routes.add("GET", "/servers/{id}/os-volume_attachments", list_volumes, Access.READER)
 
 
 def view_for(call: Call) -> ServerView:
@@ -244,8 +243,3 @@ async def list_security_groups(call: Call) -> Response:
     found = filter(None, (plan.find(Group, key) for key in keys))
     rows = [groups.nova_row(services.homes.local, project_id, plan, group) for group in found]
     return json_response({"security_groups": rows})
-
-
-async def list_volumes(call: Call) -> Response:
-    await fetch(call)
-    return json_response({"volumeAttachments": []})

@@ -17,6 +17,9 @@ SERVICES = {
     "compute": ("nova", "/compute/v2.1"),
     "image": ("glance", "/image"),
     "network": ("neutron", "/network"),
+    "block-storage": ("cinder", "/volume/v3"),
+    # For clients that are older than that name.
+    "volumev3": ("cinderv3", "/volume/v3"),
     "placement": ("placement", "/placement"),
 }
 INTERFACES = ("public", "internal", "admin")

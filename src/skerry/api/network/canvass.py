@@ -26,6 +26,10 @@ Answer = TypeVar("Answer")
 
 READ_WITHIN_S = 3.0
 FIRST_LOOK_S = 1.5
+_PORTS = (
+    "ports and floating addresses. "
+    "Try again later, or narrow the search to another site's network, port or server."
+)
 
 
 class Leads(dict[str, dict[str, int]]):
@@ -78,7 +82,9 @@ def may_lack_sites(request: Request) -> bool:
 class Canvass:
     """One request's reads of several sites. Only a caller who reads ages can do without one."""
 
-    def __init__(self, services: Services, request: Request) -> None:
+    def __init__(self, services: Services, request: Request, sought: str = _PORTS) -> None:
+        """`sought` ends the refusal for a silent site."""
+        self._sought = sought
         self._services, self._request, self._homes = services, request, services.homes
         self._may_lack_sites = may_lack_sites(request)
         self._silent: set[str] = set()
@@ -146,6 +152,12 @@ class Canvass:
                     self._asked_at = self._asked_at or asked_at
         return self._joins[project_id]
 
+    async def require_region(self, project_id: str) -> None:
+        """For a search that must not rest on the directory's copy."""
+        if not self._may_lack_sites:
+            caller = self._request.caller
+            self._joins[project_id] = await self._services.networks.joins(caller, project_id)
+
     async def sites_of(self, project_id: str | None, network_id: str = "") -> list[str]:
         """Those that may store the project's ports and floating addresses, or one network's.
 
@@ -209,8 +221,5 @@ class Canvass:
         await asyncio.gather(*(ask(site) for site in asked if site not in self._silent))
         if self._silent and not self._may_lack_sites:
             silent, self._silent = sorted(self._silent), set()  # A port may yet be found elsewhere.
-            raise Unavailable(
-                f"Cannot ask {some_of(silent)} for its ports and floating addresses. "
-                "Try again later, or narrow the search to another site's network, port or server."
-            )
+            raise Unavailable(f"Cannot ask {some_of(silent)} for its {self._sought}")
         return {site: answers[site] for site in asked if site in answers}

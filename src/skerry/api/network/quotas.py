@@ -11,9 +11,10 @@ from skerry.api.network.selection import owned_by
 from skerry.api.services import Services
 from skerry.compute.attachments.ports.orders import COUNTS, PORTS, Scan
 from skerry.mapper.large_tables import resumable
-from skerry.models.plans import DEFAULT_LIMITS, Limits, NetworkNames
+from skerry.models.plans import DEFAULT_LIMITS, VOLUME_LIMITS, Limits, NetworkNames
 from skerry.networks.edits import counts_in
 from skerry.networks.shares import names_in
+from skerry.runtime.errors import Invalid
 
 # A limit below the present use is always taken, so these change nothing.
 _IGNORED = ("force", "check_limit")
@@ -23,10 +24,16 @@ class _Body(Fields):
     quota: dict[str, Any]
 
 
+def _shown(limits: Limits) -> Limits:
+    return {kind: limits.get(kind, usual) for kind, usual in DEFAULT_LIMITS.items()}
+
+
 async def list_all(services: Services, request: Request) -> Response:
     """Those of the projects that do not have the defaults."""
     rows = (
-        DEFAULT_LIMITS | names.limits | owned_by(names.project_id) if names.limits else None
+        _shown(names.limits) | owned_by(names.project_id)
+        if names.limits.keys() & DEFAULT_LIMITS.keys()
+        else None
         for names in resumable(services.tokens.copy.local.query(NetworkNames))
     )
     found = await services.homes.runtime.long_work.collect(request.caller.project_id, rows)
@@ -36,7 +43,7 @@ async def list_all(services: Services, request: Request) -> Response:
 async def show(services: Services, request: Request) -> Response:
     request.caller.require("reader", project_id := request.params["project"])
     limits = names_in(services.tokens.copy.local, project_id).limits
-    return json_response({"quota": DEFAULT_LIMITS | limits})
+    return json_response({"quota": _shown(limits)})
 
 
 async def show_defaults(services: Services, request: Request) -> Response:
@@ -69,8 +76,10 @@ async def _count_ports_by_id(canvass: Canvass, sites: list[str], token: str, own
 async def update(services: Services, request: Request) -> Response:
     sent = {name: n for name, n in request.json(_Body).quota.items() if name not in _IGNORED}
     limits, project_id = convert(sent, Limits, "quota"), request.params["project"]
+    if others := sorted(limits.keys() & VOLUME_LIMITS.keys()):
+        raise Invalid(f"The quota of {others[0]} is set through Cinder's API. Nothing was done.")
     plan = await services.networks.set_limits(request.caller, project_id, limits)
-    return json_response({"quota": DEFAULT_LIMITS | plan.limits})
+    return json_response({"quota": _shown(plan.limits)})
 
 
 async def reset(services: Services, request: Request) -> Response:

@@ -53,7 +53,8 @@ def serve_blueprints(homes: Homes, tokens: Tokens) -> None:
         sender = images.as_neighbour(host_named(reader, move.source)) if move else None
         site = SiteFacts(homes.topology.group(homes.site).number, settings_of(reader, homes.site))
         # A disk that moves brings its image with it.
-        image = await image_of(server, server.image_id) if wants_image and move is None else None
+        wants_image = wants_image and move is None and bool(server.image_id)
+        image = await image_of(server, server.image_id) if wants_image else None
         if source := images.source_of(image):
             source = replace(source, neighbours=images.holders(homes.local, source.sha256))
         plan = Blueprint(

@@ -15,11 +15,12 @@ from skerry.compute.agents.session import Session, has_ended
 from skerry.compute.servers import left_copies
 from skerry.compute.site.settings import settings_of
 from skerry.compute.site.standing import ASKS_AGAIN_S, Standing
-from skerry.mapper import Homes, RecordChange
+from skerry.mapper import Homes, RecordChange, replace
 from skerry.models.archives import ArchiveDue
 from skerry.models.fencing import Bmc
 from skerry.models.hosts import Aggregate, Claim, Guest, Host
 from skerry.models.ports import FloatingRow, PortRow
+from skerry.models.volumes import Volume, VolumeClaim
 from skerry.runtime.budget import Budget
 
 # An exchange may be answered this much early, so that one wake-up serves many.
@@ -68,8 +69,9 @@ class Feed:
         if not self._is_watching:
             self._is_watching = True
             self._homes.watch(Claim, self._pass_on)
+            self._homes.watch(VolumeClaim, self._pass_on_orders)
             self._homes.watch(PortRow, self._hasten_ports)
-            for kind in (ArchiveDue, FloatingRow, Aggregate, Bmc):
+            for kind in (ArchiveDue, FloatingRow, Volume, Aggregate, Bmc):
                 self._homes.watch(kind, self._hasten)
 
     def answer(self, session: Session, after: int | None) -> asyncio.Future[News]:
@@ -122,6 +124,11 @@ class Feed:
                 if revision <= gate.passed or session.number == gate.sole:
                     return True
                 latest, wait_s = max(latest, revision), wait_s if claim.is_removal else 0.0
+        for order in session.volume_orders:
+            if (revision := order.generation) > after:
+                if revision <= gate.passed or session.number == gate.sole:
+                    return True
+                latest, wait_s = max(latest, revision), 0.0
         if not latest:
             return bool(session.unsent)
         self._gated[session.number] = session
@@ -158,7 +165,12 @@ class Feed:
         instructions = session.instructions(after, passed)
         self._boots.note_sent(instructions)
         asks, session.serial_asks = session.serial_asks, ()
-        return self._news(instructions, asks, piece, max(after, passed))
+        news = self._news(instructions, asks, piece, max(after, passed))
+        if session.volume_orders:
+            session.volume_orders = [o for o in session.volume_orders if o.generation > after]
+            due = (order for order in session.volume_orders if order.generation <= passed)
+            news = replace(news, volumes=tuple(due))
+        return news
 
     def _news(
         self,
@@ -203,6 +215,16 @@ class Feed:
             elif after:
                 self._hasten()
         self._release_soon()
+
+    def _pass_on_orders(self, changes: list[RecordChange[VolumeClaim]] | None) -> None:
+        """With None, `_pass_on` ends every session."""
+        for change in changes or ():
+            claim = change.after
+            is_news = claim and claim.order.generation == claim.revision
+            if claim and is_news and (session := self._of_host.get(claim.host)):
+                session.volume_orders.append(claim.order)
+                self._due[session.number] = session
+                self._release_soon()
 
     def _hasten(self, _: object = None) -> None:
         """For a change that no agent waits for, and that would else go with a heartbeat."""

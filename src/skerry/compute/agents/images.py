@@ -23,6 +23,7 @@ from skerry.mapper.large_tables import LocalIndex
 from skerry.models.directory import Image
 from skerry.models.hosts import Host, HostImages, StagedImage
 from skerry.models.servers import BeforeRebuild, Server
+from skerry.models.volumes import Volume
 from skerry.net.topology import Identity
 from skerry.runtime.errors import Conflict, Invalid, NotFound
 
@@ -77,6 +78,7 @@ def serve_images(homes: Homes, gate: AdminGate, books: Books) -> None:
 def _needed(reader: Reader) -> Iterator[str]:
     yield from (server.image_id for server in reader.query(Server))
     yield from (before.image_id for before in reader.query(BeforeRebuild))
+    yield from (each.image_id for each in reader.query(Volume) if each.is_new and each.image_id)
     yield from (staged.image_id for staged in reader.query(StagedImage))
 
 

@@ -9,6 +9,7 @@ import msgspec
 from skerry.compute.agents.protocol import News, SerialAsk
 from skerry.compute.site.standing import Contact
 from skerry.models.hosts import Claim, Guest
+from skerry.models.volumes import VolumeOrder
 from skerry.runtime import batches
 from skerry.runtime.errors import Conflict
 
@@ -42,6 +43,8 @@ class Session:
     unsent: dict[tuple[str, str], Guest] = field(default_factory=dict)
     # Its hosts' claims that have changed since the revision that the agent last said it has.
     changed: dict[tuple[str, str], Claim] = field(default_factory=dict)
+    # And every order for a volume, as a guest's instruction must not pass an earlier one.
+    volume_orders: list[VolumeOrder] = field(default_factory=list)
     # Its exchanges that wait for news, each with the revision that the agent has.
     held: dict[asyncio.Future[News], int] = field(default_factory=dict)
     has_serial: bool = False

@@ -48,6 +48,7 @@ from skerry.mapper import Homes, Parked, Postponed, Transaction, replace
 from skerry.models.archives import ArchiveHold
 from skerry.models.hosts import REFUSALS, Claim, Guest, Host, Ratios, Refusal
 from skerry.models.servers import GuestSetup, Server
+from skerry.models.volumes import VolumeClaim
 from skerry.net.rpc import Allow, Method, nodes_and_operators
 from skerry.net.topology import Identity
 from skerry.runtime.errors import Conflict, Elsewhere, Forbidden, SkerryError, Unavailable
@@ -271,10 +272,13 @@ class Sessions:
         self.gate.review()
         ratios = settings_of(homes.local, site.name).ratios
         unheard = tuple(name for name in sorted(names) if claims.is_unheard(homes.local, name))
-        return Welcome(homes.rpc.name, number, revision, ratios, unheard=unheard, has_archives=True)
+        welcome = Welcome(homes.rpc.name, number, revision, ratios, unheard=unheard)
+        held = homes.local.query(VolumeClaim)
+        holding = tuple(name for name in sorted(names) if held.where(host=name).first())
+        return replace(welcome, has_archives=True, with_volumes=holding)
 
     async def _attach(self, peer: Identity, inventory: Inventory) -> list[Guest]:
-        session, host = self._session(peer, inventory.session), inventory.host
+        session, host = self.session(peer, inventory.session), inventory.host
         if host not in session.unattached:
             raise Conflict(f"{host} is not waiting to attach in this session.")
         # Another of its agent's hosts may have attached, and the archive have gone on since.
@@ -300,7 +304,7 @@ class Sessions:
         due: dict[tuple[str, str], Guest] = {}
 
         def reconcile(tx: Transaction) -> tuple[list[Guest], list[Pair]]:
-            self._session(peer, session.number)
+            self.session(peer, session.number)
             if pairs is None and tx.restored_at:
                 lapses.note_inventory(tx, hosts.existing(tx, host), inventory)
             # Before the host counts as heard, and the site gives addresses out again.
@@ -320,20 +324,20 @@ class Sessions:
             due |= {(host, guest.server_id): guest for guest in guests}
         if due:
             await self.gate.wait(session.revision, ARCHIVED_WITHIN_S)
-            self._session(peer, session.number)
+            self.session(peer, session.number)
         session.reconciled.add(host)
         session.unsent |= due
         self.boots.note_due(host, due.values())
         return [guest for _, guest in session.send(list(due))]
 
     async def _archive(self, peer: Identity, asked: tuple[int, Label | None]) -> Piece | None:
-        session = self._session(peer, asked[0])
+        session = self.session(peer, asked[0])
         self._feed.note_archive(session, asked[1])
         return self.gate.cut(session.number)[0] if self.gate.is_called(session.number) else None
 
     def _exchange(self, peer: Identity, exchange: Exchange) -> asyncio.Future[News]:
         """A site has thousands of these at once, so none has a task or a timer of its own."""
-        session, after = self._session(peer, exchange.session), exchange.after
+        session, after = self.session(peer, exchange.session), exchange.after
         if exchange.reports:
             for report in exchange.reports:
                 if report.host not in session.hosts:
@@ -370,7 +374,7 @@ class Sessions:
             "Rebuild the server, or create it again."
         )
 
-    def _session(self, peer: Identity, number: int) -> Session:
+    def session(self, peer: Identity, number: int) -> Session:
         session = self._sessions.get(number)
         if session is None or session.agent != peer.name:
             raise has_ended()

@@ -4,7 +4,7 @@ from collections.abc import Iterator, Sequence
 from typing import Any
 
 from skerry.compute.agents.protocol import Blueprint
-from skerry.compute.attachments import addresses, ports
+from skerry.compute.attachments import addresses, ports, volumes
 from skerry.compute.attachments.interface import Attachment, Evict, SiteFacts
 from skerry.compute.orders import Finding, LaunchOrder
 from skerry.mapper import Reader, Transaction
@@ -12,7 +12,7 @@ from skerry.models.hosts import Guest
 from skerry.models.servers import Server, ServerFlavor
 
 # Ports come first, as they make way for the address of a guest that a restored site finds.
-KINDS: list[Attachment] = [ports, addresses]
+KINDS: list[Attachment] = [ports, addresses, volumes]
 
 # Each kind that a launch asks for, and what it would give to each server.
 Offers = list[tuple[Attachment, Sequence[Any]]]

@@ -9,17 +9,20 @@ from skerry.compute.orders import LaunchOrder
 from skerry.mapper import replace
 from skerry.models.directory import Image
 from skerry.models.filters import NO_OTHER_GROUP
-from skerry.models.servers import ServerFlavor
+from skerry.models.servers import ServerFlavor, Shape
 from skerry.runtime.errors import Invalid, NotFound
 
 T = TypeVar("T")
 
 
-def launch_of(order: LaunchOrder, flavor: ServerFlavor, image: Image, request_id: str) -> Launch:
-    """It has no token, key or group yet."""
-    minimum = demands.minimum_of(image)
+def launch_of(
+    order: LaunchOrder, flavor: ServerFlavor, image: Image | None, request_id: str
+) -> Launch:
+    """It has no token, key or group yet. A root volume needs the hosts that a stored image does."""
+    minimum = demands.minimum_of(image) if image else Shape()
     demands.check_image_fits(flavor, minimum)
-    if has_data := bool(image.location or image.file):
+    has_data = image is None or bool(image.location or image.file)
+    if image and has_data:
         demands.check_has_disk(flavor)
     return Launch(
         token="",
@@ -30,7 +33,7 @@ def launch_of(order: LaunchOrder, flavor: ServerFlavor, image: Image, request_id
         image_minimum=minimum,
         runs_on=drivers.for_real_guest(order.wants_address) if has_data else "",
         reads_compact=True,
-        has_stored_image=bool(image.file),
+        has_stored_image=image is None or bool(image.file),
     )
 
 

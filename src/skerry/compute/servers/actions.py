@@ -99,6 +99,7 @@ _VERBS = {
 _FOR_ADMINS = (Migrate, MigrateLive, Evacuate, ResetState)
 # Each gives a stranded server a host again.
 _RESCUES = ("evacuate", "rebuild", "hard_reboot")
+_NEED_A_LOCAL_ROOT = ("rebuild", "snapshot")
 # A real guest takes a new size only when it boots.
 _KEEP_THE_SIZE = ("pause", "unpause", "suspend", "resume", "snapshot", "live_migrate")
 # By then after a break, each host has been heard, or its servers are marked.
@@ -225,6 +226,11 @@ class Actions:
 
     def _start(self, tx: Transaction, server: Server, verb: str, act: Act) -> Server:
         books, action = self._books, act.action
+        if not server.image_id and verb in _NEED_A_LOCAL_ROOT:
+            raise Invalid(
+                f"Instance {server.id} boots from a volume, and Skerry cannot {verb} a volume. "
+                "Nothing was done."
+            )
         # Of a resize's two copies, the one that is kept must be on a working host.
         host = server.move.source if server.move and verb == "revert" else server.host
         is_stranded = verb in _RESCUES and tx.get(Stranded, server.id) is not None

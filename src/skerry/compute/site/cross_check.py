@@ -16,6 +16,7 @@ from skerry.models.hosts import Claim, Host
 from skerry.models.kept_room import KeptRoom
 from skerry.models.servers import Server, Shape
 from skerry.models.size import Size
+from skerry.models.volumes import VolumeClaim
 from skerry.runtime.release import FORMAT
 
 STUCK_AFTER_S = 120
@@ -80,6 +81,7 @@ def _host(reader: Reader, host: Host, now_ms: int) -> Steps:
         if task and now_ms - since_ms > STUCK_AFTER_S * 1000:
             waits[task].append((since_ms, claim.server_id))
         yield None
+    used += Shape(disk_gb=reader.query(VolumeClaim).where(host=name).sum("reserved_gb"))
     counted, recorded = (used, guests, tombstones), (host.used, host.guests, host.tombstones)
     if counted != recorded:
         yield Finding("host_books", name, f"It records {recorded}; its claims make {counted}.")

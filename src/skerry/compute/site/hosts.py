@@ -8,6 +8,7 @@ from functools import partial
 from skerry.compute import claims
 from skerry.compute.agents.protocol import Greeting
 from skerry.compute.attachments.pins.books import note_layout
+from skerry.compute.attachments.volumes import copies
 from skerry.compute.orders import HostChange, HostDetail, HostSpec
 from skerry.compute.server_groups import groups
 from skerry.compute.site import silence
@@ -217,6 +218,7 @@ def remove(tx: Transaction, name: str) -> None:
             "may not be empty. Nothing was done. Start its agent, or make sure that it is off and "
             "fence it."
         )
+    copies.forget_host(tx, name)
     for tombstone in tx.query(Claim).where(host=name).all():
         assert tombstone.guest is not None
         tx.delete(tombstone)

@@ -11,6 +11,7 @@ from skerry.models.hosts import Host
 from skerry.models.servers import Server, ServerFlavor, Shape
 from skerry.quota import SiteQuota
 from skerry.runtime.errors import Conflict, NoCapacity, Unavailable
+from skerry.runtime.release import V0_9
 
 # A server whose own image, flavor or disk is at fault gets this many tries. A broken host takes
 # only a small part of one, so that a server which fails everywhere does not visit a whole site.
@@ -23,6 +24,9 @@ class Books:
 
     def host_for(self, tx: Transaction, server: Server, need: Need) -> Host:
         """While the site's network is full, it prefers one where the server has a way out."""
+        if server.volumes:
+            old = tuple(host.name for host in tx.query(Host) if host.format < V0_9)
+            need = need._replace(avoid=need.avoid + old)
         host = self.scheduler.choose(tx, need)
         try:
             ways_out.offer_on(tx, server, host.name, server.ports)

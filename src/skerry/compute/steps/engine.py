@@ -2,6 +2,7 @@
 
 from skerry.compute import claims
 from skerry.compute.agents.protocol import Report
+from skerry.compute.attachments import volumes
 from skerry.compute.kept_room import places
 from skerry.compute.servers import left_copies
 from skerry.compute.servers.lifecycle import AWAITING_IMAGE
@@ -49,6 +50,8 @@ def save(tx: Transaction, books: Books, server: Server) -> Server:
     places.follow(tx, server)
     if server.status == "DELETED":
         return delete.erase_records(tx, books, server)
+    if server.volumes:
+        volumes.follow(tx, server)
     return tx.put(silence.marked(tx, server).stamped(tx.now_ms))
 
 

@@ -6,6 +6,7 @@ It goes back to a disk of its own if one is within reach, and is otherwise built
 from contextlib import suppress
 
 from skerry.compute import claims
+from skerry.compute.attachments import volumes
 from skerry.compute.server_groups import groups
 from skerry.compute.server_groups.restored_members import require_group_here
 from skerry.compute.servers import left_copies
@@ -34,6 +35,7 @@ def start(
     if move and not claims.host_named(tx, move.source).fenced:
         check_named_host(server, named_host, move.source)
         return revert.start(tx, books, server)
+    volumes.require_copies_left(tx, server)
     host = None if named_host else _host_for_its_group(tx, books, server)
     host = host or books.host_for(tx, server, boot.need_of(tx, server, named_host))
     for claim in claims.claims_of(tx, server):

@@ -39,7 +39,7 @@ from skerry.store.waiting import settle
 
 # Logins need the signing key and one count of wrong passwords, and /fleet and /healthz speak of
 # the node itself. So all but these are passed to the node.
-WORKERS_PATHS = ("/compute/", "/image/", "/network/")
+WORKERS_PATHS = ("/compute/", "/image/", "/network/", "/volume/")
 # The least time between batches. Each costs the node about as much as one status call would.
 PACE_S = 0.002
 REPORT_EVERY_S = 0.25

@@ -1,0 +1,130 @@
+"""Reaching a volume. It is at the site that its id names, unless its first server was elsewhere."""
+
+from collections.abc import Awaitable, Callable
+from functools import partial
+from typing import TypeVar
+
+import msgspec
+
+from skerry.api.messages import Request
+from skerry.api.network import model
+from skerry.api.network.canvass import Canvass
+from skerry.api.services import Services
+from skerry.compute.attachments.volumes import orders
+from skerry.compute.attachments.volumes.changes import elsewhere, no_such_volume
+from skerry.compute.attachments.volumes.orders import About, Action
+from skerry.compute.launching import demands
+from skerry.compute.launching.resolving import named_in_request
+from skerry.images.service import current_image
+from skerry.mapper import replace
+from skerry.models.formats import V0_9, fleet_uses
+from skerry.models.servers import site_number_of
+from skerry.models.volumes import MAX_SIZE_GB, TYPES, NewVolume, Volume
+from skerry.net.channel import PATIENCE_S
+from skerry.runtime.errands import time_left
+from skerry.runtime.errors import Invalid, NotFound, Unavailable
+
+T = TypeVar("T")
+
+_SOUGHT = "volumes. Try again later, or narrow the search to another availability_zone."
+
+
+def canvass_for(services: Services, request: Request) -> Canvass:
+    return Canvass(services, request, _SOUGHT)
+
+
+def require_upgraded(services: Services) -> None:
+    if not fleet_uses(services.homes.local, V0_9):
+        raise Unavailable("There are no volumes until the fleet's upgrade has ended.")
+
+
+async def described(
+    services: Services, request: Request, size_gb: int, kind: str | None, image_id: str | None
+) -> NewVolume:
+    require_upgraded(services)
+    if (kind := "Default" if kind in (None, "", "__DEFAULT__") else kind) not in TYPES:
+        raise NotFound(f"Volume type {kind} could not be found. Use {' or '.join(TYPES)}.")
+    least_gb = 1
+    if image_id:
+        look_up = current_image(
+            services.homes, services.tokens.copy, services.directory, request.caller, image_id
+        )
+        demands.check_image(image := await named_in_request(look_up))
+        least_gb = max(least_gb, demands.minimum_of(image).disk_gb)
+    if not least_gb <= size_gb <= MAX_SIZE_GB:
+        raise Invalid(f"This volume needs from {least_gb} to {MAX_SIZE_GB} GB. Nothing was done.")
+    return NewVolume(size_gb=size_gb, copies=TYPES[kind or ""], image_id=image_id or None)
+
+
+async def show(services: Services, request: Request, volume_id: str) -> Volume:
+    def ask(site: str, about: About) -> Awaitable[Volume]:
+        return services.homes.read(site, orders.SHOW, about)
+
+    return await _at_its_site(services, request, volume_id, ask)
+
+
+async def change(services: Services, request: Request, volume_id: str, action: Action) -> Volume:
+    ask = partial(send, services, request, action)
+    return (await _at_its_site(services, request, volume_id, ask))[0]
+
+
+async def send(
+    services: Services, request: Request, action: Action, site: str, about: About
+) -> orders.Done:
+    attempt = partial(services.homes.write, site, orders.CHANGE, (about, action))
+    done = await services.networks.when_ready(request.caller, site, attempt)
+    if done[1]:
+        services.listing.note_write(done[1])
+    return done
+
+
+async def bring(services: Services, request: Request, volume_id: str, site: str) -> None:
+    """Only a volume with no copies can move, and only once."""
+
+    async def give(home: str, about: About) -> About:
+        if home == site:
+            return about
+        if about.arrival or services.homes.topology.group(home).number != site_number_of(volume_id):
+            raise elsewhere(volume_id, home)
+        left_s = time_left(services.homes.runtime.clock)
+        gone = await services.homes.rpc.call_group(
+            home, orders.GIVE, (about, site), left_s, PATIENCE_S
+        )
+        return replace(about, arrival=gone)
+
+    about = await _at_its_site(services, request, volume_id, give)
+    await send(services, request, orders.Edit(), site, about)
+
+
+async def _at_its_site(
+    services: Services, request: Request, volume_id: str, ask: Callable[[str, About], Awaitable[T]]
+) -> T:
+    about = About(request.caller.token, volume_id)
+    try:
+        return await ask(await _first_site(services, request, volume_id), about)
+    except Invalid as refusal:
+        if "goes_to" not in (details := refusal.details):
+            raise
+    if services.homes.topology.group(details["goes_to"]).retired:
+        raise no_such_volume(volume_id)
+    arrival = msgspec.convert(details.get("arrival"), Volume | None)
+    return await ask(details["goes_to"], replace(about, arrival=arrival))
+
+
+async def _first_site(services: Services, request: Request, volume_id: str) -> str:
+    homes, caller = services.homes, request.caller
+    if homes.local.row(Volume, volume_id):
+        return homes.site
+    if home := await model.home_of_id(services, volume_id):
+        return home.name
+    if homes.topology.site_by_number(site_number_of(volume_id) or -1):
+        # That site is retired, and the volume may have left it.
+        canvass, owner = (
+            canvass_for(services, request),
+            None if caller.is_admin else caller.project_id,
+        )
+        scan = orders.Scan(caller.token, owner, only=volume_id)
+        for found, _ in await canvass.ask(await canvass.sites_of(owner), orders.SCAN, scan):
+            if found:
+                return found[0].site
+    raise no_such_volume(volume_id)
