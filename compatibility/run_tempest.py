@@ -1,4 +1,4 @@
-"""Runs Tempest's compute or network tests, unmodified, and holds the result to tempest_gaps.toml.
+"""Runs one suite of Tempest's tests, unmodified, and holds the result to tempest_gaps.toml.
 
 Nothing is excluded. The run fails if a test fails that no gap explains, or if a test passes that
 a gap claims cannot, so the list of gaps stays exact.
@@ -26,8 +26,9 @@ CORE = (
     r"delete_server|list_server|multiple_create|server_(group|metadata|tags)|servers))"
 )
 NETWORK = r"^tempest\.api\.network\."
+VOLUME = r"^tempest\.api\.volume\."
 MARKS = {"success": ".", "skip": "s", "exists": ""}
-LEAST_PASSES = {EVERYTHING: 360, CORE: 120, NETWORK: 85}
+LEAST_PASSES = {EVERYTHING: 360, CORE: 120, NETWORK: 85, VOLUME: 60}
 
 
 def configure(lab: three_sites.Lab, workspace: Path) -> None:
@@ -133,10 +134,12 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--core", action="store_true", help="only the part that CI runs")
     parser.add_argument("--network", action="store_true", help="the network API's tests instead")
+    parser.add_argument("--volume", action="store_true", help="the volume API's tests instead")
     parser.add_argument("--only", metavar="REGEX", help="only the tests whose names match")
     parser.add_argument("--workers", type=int, default=6)
     options = parser.parse_args()
-    pattern = options.only or (NETWORK if options.network else CORE if options.core else EVERYTHING)
+    suites = {CORE: options.core, NETWORK: options.network, VOLUME: options.volume}
+    pattern = options.only or next(filter(suites.get, suites), EVERYTHING)
     with three_sites.running() as lab:
         workspace = lab.directory.parent
         configure(lab, workspace)

@@ -34,6 +34,7 @@ SCENARIOS = (
     "sets",
     "room",
     "hubs",
+    "volumes",
 )
 # A seed of a whole fleet costs as much as about twenty of the store's.
 FLEET_EVERY = 100
@@ -66,6 +67,8 @@ class Seed(NamedTuple):
             return cls("homes", number)
         if number % (2 * FLEET_EVERY) == FLEET_EVERY - 2:
             return cls("sets", number)
+        if number % FLEET_EVERY == FLEET_EVERY - 9:
+            return cls("volumes", number)
         if number % FLEET_EVERY == FLEET_EVERY - 3:
             return cls("room", number)
         if number % (2 * FLEET_EVERY) == FLEET_EVERY - 6:

@@ -24,6 +24,7 @@ from simulation.planted import (
     in_room,
     in_sets,
     in_store,
+    in_volumes,
     in_witnesses,
     in_workers,
 )
@@ -37,6 +38,7 @@ BUGS = {
         *in_archives.BUGS,
         *in_guests.BUGS,
         *in_disks.BUGS,
+        *in_volumes.BUGS,
         *in_hosts.BUGS,
         *in_hubs.BUGS,
         *in_listings.BUGS,
@@ -59,6 +61,7 @@ MOST_SEEDS = {
     "quota": 600,
     "guests": 600,
     "disks": 600,
+    "volumes": 200,
     "hosts": 300,
     "sets": 200,
     "hubs": 100,

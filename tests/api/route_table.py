@@ -7,6 +7,7 @@ from typing import Any
 
 from simulation.fleet.client import COMPUTE
 from simulation.fleet.fleet import PASSWORD
+from simulation.fleet.volumes import VOLUME
 from skerry.api.compute.absent import REFUSED
 from skerry.networks.ids import EXTERNAL_NETWORK
 from tests.api.things import IDENTITY, NETWORK, PUBLIC_KEY, SITE
@@ -69,6 +70,10 @@ def _neutron(kind: str, fields: dict[str, Any]) -> Iterator[Case]:
         yield Case("member", 204, "DELETE", item + "/tags/tag", stranger=404)
 
 
+def _volume(role: str, status: int, method: str, path: str, body: Any = None) -> Case:
+    return Case(role, status, method, VOLUME + "/volumes/{own_volume}" + path, body, stranger=404)
+
+
 def _identity(role: str, status: int, method: str, path: str, *body: Any, **more: Any) -> Case:
     return Case(role, status, method, IDENTITY + path, *body, **more)
 
@@ -104,6 +109,8 @@ _NEW_SERVER = {
     "security_groups": [{"name": "default"}],
     "config_drive": True,
 }
+_NEW_VOLUME = {"size": 1, "name": "a", "availability_zone": SITE, "metadata": {"a": "b"}}
+_VOLUME_QUOTA = VOLUME + "/os-quota-sets/{spare_project}"
 _TRUSTS = "/identity/v3/OS-TRUST/trusts"
 _NEW_TRUST = {
     "trustor_user_id": "{user}",
@@ -181,6 +188,10 @@ CASES = [
     _server("member", 202, "DELETE", "/os-interface/{second_port}"),
     _server("reader", 200, "GET", "/os-security-groups"),
     _server("reader", 200, "GET", "/os-volume_attachments"),
+    _server("reader", 200, "GET", "/os-volume_attachments/{attached_volume}"),
+    _server("member", 202, "DELETE", "/os-volume_attachments/{attached_volume}"),
+    _server("member", 200, "POST", "/os-volume_attachments",
+            {"volumeAttachment": {"volumeId": "{own_volume}", "tag": "a", "device": None}}),
     _server("reader", 200, "GET", "/os-instance-actions"),
     _server("reader", 200, "GET", "/os-instance-actions/{request}"),
     _server("reader", 200, "GET", "/metadata"),
@@ -295,7 +306,7 @@ CASES = [
     _compute("admin", 200, "DELETE", "/os-aggregates/{aggregate}"),
     _compute("admin", 200, "POST", "/os-aggregates/{aggregate}/action",
              {"set_metadata": {"metadata": {"a": "b"}}}),
-    _compute("reader", 501, "POST", "/servers/any/os-volume_attachments"),
+    _compute("reader", 501, "PUT", "/servers/any/os-volume_attachments/any"),
     *(
         _compute("reader", 501, method, path.format(id="any", item="any"))
         for method, path, _ in REFUSED
@@ -317,6 +328,33 @@ CASES = [
     Case("admin", 200, "GET", _PROVIDERS + "/{provider}"),
     Case("admin", 200, "GET", _PROVIDERS + "/{provider}/inventories"),
     Case("admin", 200, "GET", _PROVIDERS + "/{provider}/usages"),
+    Case("anyone", 300, "GET", "/volume"),
+    Case("anyone", 200, "GET", VOLUME),
+    *(
+        Case("reader", 200, "GET", VOLUME + path)
+        for path in (
+            "/volumes", "/volumes/detail", "/types", "/types/default", "/os-availability-zone",
+            "/limits", "/os-quota-sets/{project}/defaults", "/snapshots", "/snapshots/detail",
+            "/backups", "/backups/detail",
+        )
+    ),
+    Case("member", 202, "POST", VOLUME + "/volumes", {"volume": _NEW_VOLUME}),
+    _volume("reader", 200, "GET", ""),
+    _volume("member", 200, "PUT", "", {"volume": {"name": "new", "description": "text"}}),
+    _volume("member", 202, "DELETE", ""),
+    _volume("member", 202, "POST", "/action", {"os-extend": {"new_size": 2}}),
+    _volume("member", 200, "POST", "/action", {"os-set_bootable": {"bootable": True}}),
+    _volume("reader", 200, "GET", "/metadata"),
+    _volume("member", 200, "PUT", "/metadata", {"metadata": {"a": "b"}}),
+    _volume("member", 200, "POST", "/metadata", {"metadata": {"a": "b"}}),
+    _volume("reader", 200, "GET", "/metadata/key"),
+    _volume("member", 200, "PUT", "/metadata/key", {"meta": {"key": "new"}}),
+    _volume("member", 200, "DELETE", "/metadata/key"),
+    Case("member", 501, "POST", VOLUME + "/snapshots"),
+    Case("member", 501, "POST", VOLUME + "/backups"),
+    Case("reader", 200, "GET", VOLUME + "/os-quota-sets/{project}", stranger=403),
+    Case("admin", 200, "PUT", _VOLUME_QUOTA, {"quota_set": {"gigabytes": 5}}),
+    Case("admin", 200, "DELETE", _VOLUME_QUOTA),
     Case("anyone", 200, "GET", "/network"),
     Case("anyone", 200, "GET", NETWORK),
     Case("admin", 200, "GET", NETWORK + "/quotas"),

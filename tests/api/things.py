@@ -7,6 +7,7 @@ from simulation.fleet import Fleet
 from simulation.fleet.client import COMPUTE, IMAGE_ID, Client
 from simulation.fleet.fleet import PASSWORD
 from simulation.fleet.images import begin_new_image, begin_upload, staging_url
+from simulation.fleet.volumes import Cinder
 from skerry.networks.ids import EXTERNAL_NETWORK
 
 IDENTITY = "/identity/v3"
@@ -43,6 +44,17 @@ class Things:
     def server(self) -> str:
         labels = {"metadata": {"key": "value"}, "tags": ["tag"]}
         return self._owner.boot(site=SITE, networks="auto", **labels)
+
+    @cached_property
+    def own_volume(self) -> str:
+        return Cinder(self._owner).make(SITE, metadata={"key": "value"})
+
+    @cached_property
+    def attached_volume(self) -> str:
+        cinder = Cinder(self._owner)
+        cinder.attach(volume_id := cinder.make(SITE), self.server).expect(200)
+        cinder.wait_for(volume_id, "in-use")
+        return volume_id
 
     @cached_property
     def stopped(self) -> str:

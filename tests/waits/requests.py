@@ -17,6 +17,7 @@ Prepare = Callable[[Stage], Trial]
 _STATES = ("stopped", "paused", "suspended", "resized")
 _OF_NETWORKS = re.compile(
     r"{own_(network|subnet|router|port|floatingip|security)|{second_port|floating_network_id"
+    r"|_volume}|'size'"
 )
 SITUATIONS: dict[str, Prepare] = {}
 

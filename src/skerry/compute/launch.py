@@ -329,6 +329,8 @@ class Launches:
         )
         members.note(tx, server)
         server = tx.add(silence.marked(tx, attachments.reserve(tx, server, offers)))
+        if server.volumes:
+            host = host_named(tx, host.name)  # It may have taken a copy.
         if order.nics and len(server.ports) < len(order.nics):
             self._late.add(tx, server, order, launch.token)
             hold_for(tx, host, server, server.flavor, None)

@@ -52,7 +52,8 @@ class VolumeOrder(msgspec.Struct, frozen=True, array_like=True, gc=False):
     device: str = ""
     # That guest is coming here live. Its disk must open, but has no data until this is the front.
     standby: str | None = None
-    # The host is to keep nothing of it. Without this, a copy that is not listed above stays idle.
+    # The host is to delete any copy of its own, and all the rest unless it is named above. Without
+    # this, a copy that is not listed above stays idle.
     erases: bool = False
     # Of the other hosts above, as `Hypervisor.address`.
     addresses: dict[str, str] = {}

@@ -43,6 +43,7 @@ from skerry.agent.libvirt.serial import LibvirtPort, Relays
 from skerry.agent.libvirt.settings import LibvirtSettings
 from skerry.agent.libvirt.snapshots import read_copy
 from skerry.agent.libvirt.staging import Staging
+from skerry.agent.volumes import NoVolumes
 from skerry.compute.agents.protocol import Blueprint, Setup
 from skerry.compute.launching.drivers import beyond_libvirt
 from skerry.compute.orders import HostSpec
@@ -70,6 +71,7 @@ class LibvirtHypervisor:
     ) -> None:
         self._specs, self._names = hosts, [host.name for host in hosts]
         self._runtime, self._directory, self._settings = runtime, directory, settings
+        self.volumes = NoVolumes()
         self._daemon = Daemon(settings, self._note_news)
         self._ports = Ports(runtime, settings, self._held, self._note_news)
         self._power = PowerSwitch(runtime, self._daemon, self._ports, settings.shutdown_s)

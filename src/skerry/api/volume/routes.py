@@ -20,7 +20,7 @@ from skerry.mapper.ages import Freshness
 from skerry.models.plans import VOLUME_LIMITS, Limits
 from skerry.models.volumes import MAX_SIZE_GB, TYPES
 from skerry.networks.shares import names_in
-from skerry.runtime.errors import Conflict, Invalid, NotFound
+from skerry.runtime.errors import Conflict, Invalid
 
 NEWEST = 42
 _FIXED_LIMITS = dict.fromkeys(("snapshots", "backups", "backup_gigabytes", "groups"), 0) | {
@@ -120,7 +120,7 @@ async def _refuse(feature: str, services: Services, request: Request) -> Respons
 def _type(name: str) -> Row:
     public = dict.fromkeys(("is_public", "os-volume-type-access:is_public"), True)
     return {
-        "id": name,
+        "id": sites.type_id(name),
         "name": name,
         "description": _DESCRIPTIONS[TYPES[name]],
         "extra_specs": {},
@@ -133,9 +133,7 @@ async def _list_types(services: Services, request: Request) -> Response:
 
 
 async def _show_type(services: Services, request: Request) -> Response:
-    if (name := request.params["id"].replace("default", "Default")) not in TYPES:
-        raise NotFound(f"Volume type {name[:255]} could not be found.")
-    return json_response({"volume_type": _type(name)})
+    return json_response({"volume_type": _type(sites.type_named(request.params["id"]))})
 
 
 async def _list_zones(services: Services, request: Request) -> Response:
@@ -191,7 +189,8 @@ async def _set_quota(services: Services, request: Request) -> Response:
         )
     limits, project_id = convert(sent, Limits, "quota"), request.params["project"]
     plan = await services.networks.set_limits(request.caller, project_id, limits)
-    return json_response({"quota_set": _shown(plan.limits)})
+    shown = {"quota_set": _shown(plan.limits)}
+    return json_response(shown) if request.method == "PUT" else Response(200)
 
 
 async def _show_limits(services: Services, request: Request) -> Response:

@@ -26,6 +26,7 @@ from skerry.runtime.errors import Invalid, NotFound, Unavailable
 
 T = TypeVar("T")
 
+_DEFAULT_TYPE = ("default", "__DEFAULT__")
 _SOUGHT = "volumes. Try again later, or narrow the search to another availability_zone."
 
 
@@ -38,13 +39,22 @@ def require_upgraded(services: Services) -> None:
         raise Unavailable("There are no volumes until the fleet's upgrade has ended.")
 
 
+def type_id(name: str) -> str:
+    return f"00000000-0000-4000-8000-{TYPES[name]:012}"
+
+
+def type_named(wanted: str) -> str:
+    for name in TYPES:
+        if wanted in (name, type_id(name)) or (name == "Default" and wanted in _DEFAULT_TYPE):
+            return name
+    raise NotFound(f"Volume type {wanted[:255]} could not be found. Use {' or '.join(TYPES)}.")
+
+
 async def described(
     services: Services, request: Request, size_gb: int, kind: str | None, image_id: str | None
 ) -> NewVolume:
     require_upgraded(services)
-    if (kind := "Default" if kind in (None, "", "__DEFAULT__") else kind) not in TYPES:
-        raise NotFound(f"Volume type {kind} could not be found. Use {' or '.join(TYPES)}.")
-    least_gb = 1
+    copies, least_gb = TYPES[type_named(kind or "default")], 1
     if image_id:
         look_up = current_image(
             services.homes, services.tokens.copy, services.directory, request.caller, image_id
@@ -53,7 +63,7 @@ async def described(
         least_gb = max(least_gb, demands.minimum_of(image).disk_gb)
     if not least_gb <= size_gb <= MAX_SIZE_GB:
         raise Invalid(f"This volume needs from {least_gb} to {MAX_SIZE_GB} GB. Nothing was done.")
-    return NewVolume(size_gb=size_gb, copies=TYPES[kind or ""], image_id=image_id or None)
+    return NewVolume(size_gb=size_gb, copies=copies, image_id=image_id or None)
 
 
 async def show(services: Services, request: Request, volume_id: str) -> Volume:

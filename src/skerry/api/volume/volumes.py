@@ -136,7 +136,7 @@ async def create(services: Services, request: Request) -> Response:
     volume = await services.networks.when_ready(caller, site, attempt)
     request.made = (volume.id,)
     await pages.learn_of_ports(services, caller.project_id)
-    return json_response({"volume": _row(request, volume)}, 202)
+    return json_response({"volume": _plain_row(request, volume)}, 202)
 
 
 async def show(services: Services, request: Request) -> Response:
@@ -150,7 +150,7 @@ async def update(services: Services, request: Request) -> Response:
     volume = await _change(
         services, request, Edit(sent.name, sent.description, UNSET, sent.metadata)
     )
-    return json_response({"volume": _row(request, volume)})
+    return json_response({"volume": _plain_row(request, volume)})
 
 
 async def delete(services: Services, request: Request) -> Response:
@@ -279,6 +279,17 @@ async def _change(services: Services, request: Request, action: orders.Action) -
 
 
 def _row(request: Request, volume: Volume) -> Row:
+    row = _plain_row(request, volume) | {"os-vol-tenant-attr:tenant_id": volume.project_id}
+    if volume.image_id:
+        row["volume_image_metadata"] = {"image_id": volume.image_id}
+    if request.caller.is_admin:
+        hosts = ",".join(volume.current)
+        row["os-vol-host-attr:host"] = f"{volume.site}@skerry#{hosts}" if hosts else None
+    return row
+
+
+def _plain_row(request: Request, volume: Volume) -> Row:
+    """As the reply to a change has it."""
     attachment = {
         **dict.fromkeys(("id", "attachment_id", "volume_id"), volume.id),
         "server_id": volume.server_id,
@@ -286,7 +297,7 @@ def _row(request: Request, volume: Volume) -> Row:
         "device": f"/dev/{volume.device}",
         "attached_at": show_exact_time(volume.attached_at),
     }
-    row: Row = {
+    return {
         "id": volume.id,
         "name": volume.name,
         "description": volume.description,
@@ -300,15 +311,9 @@ def _row(request: Request, volume: Volume) -> Row:
         "created_at": show_exact_time(volume.created_at),
         "updated_at": show_exact_time(volume.updated_at),
         "user_id": volume.user_id,
-        "os-vol-tenant-attr:tenant_id": volume.project_id,
         "links": [{"rel": "self", "href": f"{request.base_url}{ROOT}/volumes/{volume.id}"}],
         **dict.fromkeys(("encrypted", "multiattach"), False),
         **dict.fromkeys(
             ("snapshot_id", "source_volid", "consistencygroup_id", "replication_status")
         ),
     }
-    if volume.image_id:
-        row["volume_image_metadata"] = {"image_id": volume.image_id}
-    if request.caller.is_admin:
-        row["os-vol-host-attr:host"] = ",".join(volume.current) or None
-    return row

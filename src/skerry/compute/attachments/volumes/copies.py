@@ -108,7 +108,11 @@ def erase(tx: Transaction, volume: Volume) -> None:
 
 
 def release(tx: Transaction, claim: VolumeClaim) -> None:
-    tx.delete(claim)
+    """Its host has erased its copy."""
+    if claim.host in (claim.order.front, claim.order.standby):
+        tx.put(claim, reserved_gb=0)
+    else:
+        tx.delete(claim)
     claims.count_copy(tx, claim.host, -claim.reserved_gb)
 
 
@@ -164,7 +168,7 @@ def _order_hosts(tx: Transaction, volume: Volume) -> None:
         if name in volume.holders and (more_gb := volume.size_gb - claim.reserved_gb):
             claims.count_copy(tx, name, more_gb)
             claim = replace(claim, reserved_gb=volume.size_gb)
-        erases = name not in named and (is_whole or not claim.reserved_gb)
+        erases = is_whole and name not in volume.holders if claim.reserved_gb else name not in named
         _order(tx, claim, replace(common, host=name, erases=erases))
 
 
