@@ -9,14 +9,14 @@ from openstack.exceptions import HttpException
 
 @pytest.fixture
 def play(environment):
-    """Runs day.yml through a site, and returns its counts of changed and failed tasks."""
+    """Runs a playbook through a site, and returns its counts of changed and failed tasks."""
 
-    def run(site, state="present", zone="site-003", groups="default"):
+    def run(site, state="present", zone="site-003", groups="default", book="day.yml"):
         command = ["ansible-playbook", "-i", "localhost,", "-c", "local"]
         command += ["-e", f"cloud=demo@{site} state={state} zone={zone} groups_named={groups}"]
         command += ["-e", f"ansible_python_interpreter={sys.executable}"]
         done = subprocess.run(
-            [*command, Path(__file__).with_name("day.yml")],
+            [*command, Path(__file__).with_name(book)],
             env=environment | {"LC_ALL": "C.UTF-8", "PYTHONPATH": f"{sys.prefix}/sdk-for-ansible"},
             stdin=subprocess.DEVNULL,
             capture_output=True,
@@ -68,3 +68,14 @@ def test_a_server_made_with_no_security_group_is_in_default(play):
     assert play("site-003", groups="") == {"changed": 0, "failed": 0}
     assert play("site-003") == {"changed": 1, "failed": 0}
     assert play("site-003", "absent") == {"changed": 2, "failed": 0}
+
+
+def test_a_volume_is_made_and_attached_once(lab, play, wait_until_listed):
+    volumes = lab.connect("demo", "site-002").block_storage.volumes
+    assert play("site-001", book="volume.yml") == {"changed": 3, "failed": 0}
+    wait_until_listed("site-002", "stateful", "ACTIVE")
+    assert play("site-002", book="volume.yml") == {"changed": 0, "failed": 0}
+    assert [(v.status, v.availability_zone) for v in volumes(name="state")] == [
+        ("in-use", "site-003")
+    ]
+    assert play("site-001", "absent", book="volume.yml") == {"changed": 2, "failed": 0}

@@ -182,10 +182,34 @@ def test_a_refused_import_leaves_no_image(openstack, tmp_path):
 
 def test_a_missing_feature_is_named(openstack):
     for line, cause in (
-        (f"{CREATE} --boot-from-volume 10 web", "no volumes"),
+        (f"{CREATE} --swap 512 web", "swap or ephemeral"),
         (f"{CREATE} --hint different_host=any web", "scheduler hint 'different_host'"),
     ):
         assert cause in openstack(line, fails=True)
+
+
+def test_a_volume_is_made_attached_extended_and_booted_from(openstack, wait_until):
+    def becomes(status, size):
+        wait_until(
+            lambda: (
+                [(v["Status"], v["Size"]) for v in openstack("volume list --name data -f json")]
+                == [(status, size)]
+            )
+        )
+
+    openstack("volume create --size 1 --image cirros --property role=db data")
+    assert "snapshots" in openstack("volume snapshot create --volume data now", fails=True)
+    made = openstack(f"{CREATE} --boot-from-volume 5 --availability-zone site-002 keeper -f json")
+    openstack("server add volume keeper data")
+    becomes("in-use", 1)
+    openstack("--os-volume-api-version 3.42 volume set --size 2 data")
+    openstack("server remove volume keeper data")
+    becomes("available", 2)
+    booted = openstack("server create --wait --flavor c1 --volume data booted -f json")
+    assert booted["OS-EXT-AZ:availability_zone"] == "site-002"
+    assert {"Resource": "gigabytes", "Limit": 10_000} in openstack("quota show -f json")
+    openstack(f"server delete --wait {made['id']} {booted['id']}")
+    openstack(f"volume delete data {made['volumes_attached'][0]['id']}")
 
 
 def test_one_network_takes_servers_at_two_sites(openstack):

@@ -155,3 +155,15 @@ def test_a_plan_can_leave_out_a_server_at_a_cut_site(lab, tofu, two_flavors, wai
     wait_until_listed("site-001", "tofu-shop", "ACTIVE")
     run("plan", "-detailed-exitcode", exits=NO_CHANGES)
     run("destroy", "-auto-approve")
+
+
+def test_volumes_are_applied_and_destroyed_with_no_drift(lab, tofu, tmp_path, two_flavors):
+    plan, volumes = tmp_path / "shop.tf", lab.connect("demo", "site-001").block_storage.volumes
+    head = plan.read_text().partition("resource ")[0]
+    plan.write_text(head + Path(__file__).with_name("volumes.tf").read_text())
+    run = partial(tofu, flavor=two_flavors[0].name)
+    run("apply", "-auto-approve")
+    run("plan", "-detailed-exitcode", exits=NO_CHANGES)
+    assert sorted((each.size, each.status) for each in volumes()) == [(2, "in-use"), (3, "in-use")]
+    run("destroy", "-auto-approve")
+    assert not list(volumes())

@@ -105,7 +105,7 @@ class User:
         self, method: str, path: str, body: Any = None, at: int = 0, want: int | None = None
     ) -> Reply:
         """`at` is a site's number. A path is the compute API's unless it names another service."""
-        is_whole = path.startswith(("/identity", "/image/", "/network", "/fleet"))
+        is_whole = path.startswith(("/identity", "/image/", "/network", "/volume/", "/fleet"))
         url = self.lab.url(at) + ("" if is_whole else "/compute/v2.1") + path
         headers = {"X-Auth-Token": self.token, "OpenStack-API-Version": "compute 2.79"}
         reply = request(url, method, body, headers)

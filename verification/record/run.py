@@ -43,7 +43,7 @@ class Settings:
     replicas: int = 3
     hosts: int = HOSTS
     hot: int = 0
-    parts: str = "nets,directory,sets,usage"
+    parts: str = "nets,volumes,directory,sets,usage"
     new_region: int = 0
 
     @property

@@ -52,6 +52,8 @@ NETS = {
         cidr="192.168.3.0/26", size=61, limits=dict(port=-1, floatingip=-1), ports=50, floating=30
     ),
 }
+# The tenant of NETS that has volumes, its limit of them, and how many it tries to keep.
+VOLUME_TENANT, VOLUME_LIMIT, VOLUME_OWNERS = "nb", 5, 6
 SETS = {"steady": dict(per_site=2), "rolled": dict(per_site=3), "varied": dict(per_site=1)}
 UNSURE, GOOD = (NO_ANSWER, 504), (200, 201, 202, 204)
 ID, NAME, STATUS, TASK, FLAVOR, TEXT, SITE, AGE, ADDRESS, HOST = range(10)

@@ -102,7 +102,12 @@ class DiskOrder(msgspec.Struct, frozen=True, omit_defaults=True):
     tag: str | None = None
 
 
-@model("volume", home="site", key=("id",), indexes=[("project_id", "id"), ("goes_to",)])
+@model(
+    "volume",
+    home="site",
+    key=("id",),
+    indexes=[("project_id", "id"), ("project_id", "name", "id"), ("goes_to",)],
+)
 class Volume(Record, kw_only=True, frozen=True):
     """One that was made with no zone has no copies, and no data, until it is first attached."""
 

@@ -4,7 +4,7 @@ import re
 
 from verification.record.checks.record import INF, Record, ceiling, plain, site_of
 from verification.record.checks.thing_model import Thing, holds
-from verification.record.workload import GOOD, NETS, Line
+from verification.record.workload import GOOD, NETS, VOLUME_LIMIT, Line
 
 
 def users_of(record: Record, thing: Thing, t0: float, t1: float, sure: bool):
@@ -38,7 +38,8 @@ def net_limits(record: Record, who: str, kind: str, t0: float, t1: float):
         for c in record.limit_calls
         if c["who"] == who and kind in c["limits"]
     ]
-    return record.possible_values(ceiling(NETS[who]["limits"].get(kind, 100)), sets, t0, t1)
+    first = VOLUME_LIMIT if kind == "volume" else NETS[who]["limits"].get(kind, 100)
+    return record.possible_values(ceiling(first), sets, t0, t1)
 
 
 def check_refusals(record: Record) -> None:
@@ -65,10 +66,10 @@ def check_answer(record: Record, call: Line) -> None:
     if (
         call["verb"] == "make"
         and who in NETS
-        and kind in ("port", "floatingip", "network", "security_group")
+        and kind in ("port", "floatingip", "network", "security_group", "volume")
     ):
         limits = net_limits(record, who, kind, t0, t1)
-        if call["status"] == 201:
+        if call["status"] in GOOD:
             record.checked["N6 grants within a quota"] += 1
             if max(
                 count(True), count(True, t1, t1) * (who != "nc" and thing.surely(t1, t1))
@@ -161,14 +162,17 @@ def check_answer(record: Record, call: Line) -> None:
         ]
         record.checked["N12 refusals that say something is missing"] += 1
         if all(o.surely(t0, t1) for o in named) and not re.search(
-            "is at site|has no port with|not reachable from the subnet", msg
+            "is at site|has no port with|not reachable from the subnet"
+            "|Invalid volume: .* is (creating|attaching|detaching|extending|already attached)"
+            "|does not have volume",
+            msg,
         ):
             record.flag(
                 f"N12 a {kind} got {call['status']} though all that it names exists: {plain(msg)}",
                 call,
             )
         elif (
-            "has no port with" in msg
+            re.search("has no port with|does not have volume", msg)
             and holds(thing, "device", call["server"], t0, t1, True)
             and thing.doomed > t1
         ):

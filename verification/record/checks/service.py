@@ -216,7 +216,7 @@ def check_service_of_things(record: Record) -> None:
         home = call.get("site") or (thing and thing.make and thing.make.get("site"))
         is_local = (
             home == door
-            and call["kind"] in ("port", "floatingip")
+            and call["kind"] in ("port", "floatingip", "volume")
             and (
                 call["verb"] in ("get", "drop")
                 or (call["verb"] == "edit" and set(call["set"]) <= {"text", "device"})

@@ -5,7 +5,7 @@ from typing import NamedTuple
 from verification.record.checks.record import INF
 from verification.record.workload import GOOD, Line
 
-AT_SITE = ("port", "floatingip", "server", "aggregate")
+AT_SITE = ("port", "floatingip", "server", "aggregate", "volume")
 IN_PLAN = ("network", "subnet", "router", "security_group", "security_group_rule")
 NEVER = dict(t0=INF, t1=INF, status=0)
 

@@ -12,7 +12,7 @@ def vouched_time(record: Record, call: Line, fields=None):
     # A last known row, with no age.
     if fields and fields.get("age") is None and fields.get("state") == "UNKNOWN":
         return -INF
-    if call["kind"] in ("port", "floatingip") and call["verb"] in ("get", "list"):
+    if call["kind"] in ("port", "floatingip", "volume") and call["verb"] in ("get", "list"):
         # `check_ages_of_ports` judges the rest.
         return min(
             call["t0"],
@@ -98,6 +98,7 @@ def gather_things(record: Record) -> None:
                     and thing.key not in call["saw"]
                     and thing.t0 < call["t1"]
                     and q.get("network_id") in (None, thing.make.get("network"))
+                    and q.get("name") in (None, thing.key)
                 ):
                     thing.reads.append(Sighting(since, call["t1"], None, call))
 

@@ -22,8 +22,20 @@ from verification.record.clients.servers import adopt, churner, owner, reader
 from verification.record.clients.sets import edit_set, read_sets, template
 from verification.record.clients.things import KEYSTONE, NET, PATHS, ThingClient
 from verification.record.clients.usage import read_usage
+from verification.record.clients.volumes import use_volume
 from verification.record.lab import User, at_once
-from verification.record.workload import FAT_PER_SITE, FLAVORS, NETS, RESERVE, SETS, TENANTS, now
+from verification.record.workload import (
+    FAT_PER_SITE,
+    FLAVORS,
+    NETS,
+    RESERVE,
+    SETS,
+    TENANTS,
+    VOLUME_LIMIT,
+    VOLUME_OWNERS,
+    VOLUME_TENANT,
+    now,
+)
 
 
 def prepare_servers(load: Load) -> None:
@@ -201,6 +213,9 @@ def prepare_things(client: ThingClient) -> None:
 
         if who in NETS and "nets" in client.parts:
             admin("PUT", f"{NET}/quotas/{project}", {"quota": NETS[who]["limits"]}, want=200)
+            limit = {"quota_set": {"volumes": VOLUME_LIMIT}}
+            if who == VOLUME_TENANT and "volumes" in client.parts:
+                admin("PUT", f"/volume/v3/os-quota-sets/{project}", limit, want=200)
             network = new(
                 "network", name="lasting", availability_zone_hints=sites[:2] * (who == "nc")
             )
@@ -263,6 +278,8 @@ def start_things(client: ThingClient) -> None:
             + [(partial(use_network, client), who)] * (3 if who == "na" else 1)
             + [(partial(vary_network_limits, client), who)] * (who == "nc")
         )
+    if {"nets", "volumes"} <= set(client.parts):
+        work += [(partial(use_volume, client), VOLUME_TENANT)] * VOLUME_OWNERS
     if "directory" in client.parts:
         work += [
             (partial(use_directory, client), k)

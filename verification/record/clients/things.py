@@ -32,6 +32,7 @@ PATHS = {
     "server_group": "/compute/v2.1/os-server-groups",
     "server_set": "/fleet/v1/server-sets",
     "server": "/compute/v2.1/servers",
+    "volume": "/volume/v3/volumes",
     "aggregate": "/compute/v2.1/os-aggregates",
 }
 TAGGED = [
@@ -67,6 +68,10 @@ def shown(kind: str, row):
         fields |= dict(
             port=row["port_id"] or "", ip=row["floating_ip_address"], fixed=row["fixed_ip_address"]
         )
+    elif kind == "volume":
+        fields["count"] = row["size"]
+        if row["status"] in ("available", "in-use"):
+            fields["device"] = "".join(each["server_id"] for each in row["attachments"])
     elif kind in ("project", "user"):
         fields["name"] = row["name"]
     elif kind == "server_set":
@@ -229,7 +234,7 @@ class ThingClient:
     def list(self, who: str, kind: str, node=None, **query):
         path = (
             PATHS[kind]
-            + "/detail" * (kind in ("flavor", "server"))
+            + "/detail" * (kind in ("flavor", "server", "volume"))
             + "?" * bool(query)
             + urllib.parse.urlencode(query)
         )
@@ -307,7 +312,7 @@ class ThingClient:
                 self.get(who, kind, key, id) if self.rng.random() < 0.7 else self.list(who, kind)
             )
 
-        if kind not in ("port", "floatingip", "server"):
+        if kind not in ("port", "floatingip", "server", "volume"):
             self.load.spawn(later())
 
     async def drop(self, who: str, kind: str, key: str, id: str, tries=60, node=None):

@@ -147,6 +147,8 @@ def _scan(reader: Reader, scan: orders.Scan) -> orders.Found:
     query = reader.query(Volume).order_by("-id" if scan.is_descending else "id")
     if scan.project_id:
         query = query.where(project_id=scan.project_id)
+        if isinstance(name := scan.fields.get("name"), str):
+            query = query.where(name=name)
     if scan.only:
         query = query.where(id=scan.only)
     elif scan.after:

@@ -1,0 +1,133 @@
+"""Volumes on hosts that fail, leave or are forgotten."""
+
+import pytest
+
+from simulation.fleet.racks import add_rack
+from simulation.fleet.volumes import Cinder, Storage
+from skerry.models.volumes import Volume
+from skerry.runtime.errors import Conflict
+from tests.compute.sites import Site
+from tests.compute.test_restore import back_up, restore
+
+
+class Rack:
+    """Three hosts, and a server that writes to a volume."""
+
+    def __init__(self, fleet, **fields):
+        self.site, self.cinder, self.world = Site(fleet), Cinder(fleet.tenant), fleet.world
+        self.site.change("site-001-host-01", disabled=True)
+        self.storage = Storage(add_rack(fleet, "site-001", 3), fleet.world.random_for("copies"))
+        fleet.wait_until_serving()
+        self.server_id = fleet.tenant.boot()
+        self.id = self.cinder.make(**fields)
+        self.cinder.attach(self.id, self.server_id).expect(200)
+        assert self.writes_after(3)
+
+    @property
+    def volume(self):
+        return self.site.store.get(Volume, self.id)
+
+    def writes_after(self, seconds):
+        for _ in range(seconds):
+            self.storage.let_guests_write()
+            self.world.run_for(1)
+        return self.id in self.storage.let_guests_write()
+
+    def assert_whole(self):
+        files = self.storage.files_of(self.id)
+        assert sorted(files) == sorted(self.volume.current) and len(files) == 2
+        assert all(file == self.storage.known[self.id] for file in files.values())
+
+    def kinds_found(self):
+        return [each.kind for each in self.site.findings() if each.subject == self.id]
+
+
+@pytest.fixture
+def rack(make_fleet):
+    return Rack(make_fleet(sites=1, hosts=1))
+
+
+def test_writes_wait_for_a_dead_copy_to_be_dropped_and_another_is_made(rack):
+    first, second = rack.volume.current
+    rack.storage.hosts[second].power_off()
+    assert not rack.writes_after(0)
+    assert rack.writes_after(10)
+    assert rack.volume.current[0] == first and second not in rack.volume.current
+    rack.storage.hosts[second].host.start()
+    assert rack.writes_after(5)
+    rack.assert_whole()
+
+
+def test_a_site_with_no_majority_holds_writes_only_if_a_copy_fails(rack):
+    nodes = rack.site.fleet.nodes("site-001")[:2]
+    for node in nodes:
+        node.kill()
+    assert rack.writes_after(20)
+    rack.storage.hosts[list(rack.storage.files_of(rack.id))[-1]].host.set_cut(True)
+    assert not rack.writes_after(20)
+    nodes[0].start()
+    rack.site.fleet.heal()
+    for copies in rack.storage.hosts.values():
+        copies.host.set_cut(False)
+    assert rack.writes_after(20)
+
+
+def test_an_evacuation_takes_the_volume_along(rack):
+    home = rack.volume.front
+    rack.storage.hosts[home].power_off()
+    rack.site.change(home, fenced=True)
+    rack.site.admin.act(rack.server_id, "evacuate", {}).expect(200)
+    assert rack.writes_after(20)
+    assert rack.volume.front == rack.site.host_of(rack.server_id) != home
+    assert rack.kinds_found() == []
+
+
+@pytest.mark.parametrize(
+    "action", [("os-migrateLive", {"host": None, "block_migration": "auto"}), ("migrate", None)]
+)
+def test_a_migration_takes_the_volume_along(rack, action):
+    home = rack.volume.front
+    rack.site.admin.act(rack.server_id, *action).expect(202)
+    assert rack.writes_after(5)
+    assert rack.volume.front == rack.site.host_of(rack.server_id) != home
+    rack.assert_whole()
+
+
+def test_copies_leave_a_disabled_host_before_it_can_be_removed(rack):
+    _, second = rack.volume.current
+    with pytest.raises(Conflict, match=rack.id):
+        rack.site.run(rack.site.hosts.remove(None, rack.site.host(second)))
+    rack.site.change(second, disabled=True)
+    for _ in range(10):
+        rack.writes_after(1)
+        assert len(rack.volume.current) == 2
+    rack.assert_whole()
+    rack.site.run(rack.site.hosts.remove(None, rack.site.host(second)))
+
+
+def test_a_last_copy_is_never_given_up(make_fleet):
+    rack = Rack(make_fleet(sites=1, hosts=1), volume_type="single-copy")
+    copies = rack.storage.hosts[home := rack.volume.front]
+    copies.power_off()
+    rack.site.change(home, fenced=True)
+    assert b"no copy" in rack.site.admin.act(rack.server_id, "evacuate", {}).expect(409).body
+    rack.world.run_for(20)
+    assert rack.kinds_found() == ["short_volume"]
+    copies.host.start()
+    rack.site.change(home, fenced=False)
+    file = copies.files.pop(rack.id)
+    assert not rack.writes_after(5)
+    assert (rack.cinder.show(rack.id)["status"], rack.kinds_found()) == ("error", ["failed_volume"])
+    copies.files[rack.id] = file
+    assert rack.writes_after(5) and rack.cinder.show(rack.id)["status"] == "in-use"
+
+
+def test_a_restore_knows_which_copy_was_dropped_after_its_backup(rack):
+    backup, (_, second) = back_up(rack.site), rack.volume.current
+    rack.storage.hosts[second].power_off()
+    assert rack.writes_after(10)
+    restore(rack.site, backup)
+    rack.storage.hosts[second].host.start()
+    assert rack.writes_after(30)
+    assert second not in rack.volume.current
+    rack.assert_whole()
