@@ -122,7 +122,7 @@ class VolumesScenario:
         if server and server.status == "VERIFY_RESIZE":
             action, argument = self._chance.choice(("confirmResize", "revertResize")), None
         status = server and self._fleet.admin.act(server.id, action, argument).status
-        self._tally[f"{action} accepted"] += status == 202
+        self._tally[f"{action} accepted"] += status in (202, 204)
         self._wait(self._chance.uniform(0, 2))
         return action, status, self._chance.random() < 0.25 and self._lose_host()
 

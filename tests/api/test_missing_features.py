@@ -54,7 +54,7 @@ def test_a_public_flavor_takes_access_only_before_2_7(fleet):
 @pytest.mark.parametrize(
     ("disk", "cause"),
     [
-        ({"destination_type": "volume", "volume_size": 10}, "no volumes"),
+        ({"destination_type": "volume", "volume_size": 1, "disk_bus": "scsi"}, "virtio"),
         ({"source_type": "blank", "guest_format": "swap", "volume_size": 1}, "swap or ephemeral"),
         ({"disk_bus": "scsi"}, "root disk's disk_bus"),
     ],

@@ -4,6 +4,7 @@ import pytest
 
 from simulation.fleet.racks import add_rack
 from simulation.fleet.volumes import Cinder, Storage
+from skerry.compute.attachments.volumes.hosts import COPYING_AT_ONCE
 from skerry.models.volumes import Volume
 from skerry.runtime.errors import Conflict
 from tests.compute.sites import Site
@@ -131,3 +132,14 @@ def test_a_restore_knows_which_copy_was_dropped_after_its_backup(rack):
     assert rack.writes_after(30)
     assert second not in rack.volume.current
     rack.assert_whole()
+
+
+def test_a_host_makes_only_a_few_copies_at_a_time(rack):
+    ids, most = [rack.cinder.make("site-001") for _ in range(20)], 0
+    rack.site.change(leaving := rack.volume.current[1], disabled=True)
+    for _ in range(120):
+        rack.world.run_for(0.5)
+        volumes = [rack.site.store.get(Volume, each) for each in ids]
+        most = max(most, sum(bool(volume.joining) for volume in volumes))
+    assert 0 < most <= 2 * COPYING_AT_ONCE
+    assert not any(leaving in volume.current for volume in volumes)

@@ -76,6 +76,10 @@ def test_a_launch_follows_its_volume_and_a_repeat_gets_the_first_answer(site, ci
     assert site.tenant.launch(key="once", imageRef="", **disks).expect(202).id == first
     assert site.tenant.show(first).server["OS-EXT-AZ:availability_zone"] == site.name
     site.tenant.launch(imageRef="", **disks).expect(400)
+    site.tenant.destroy(first).expect(204)
+    site.tenant.wait_for(first, "DELETED")
+    cinder.delete(disks["block_device_mapping_v2"][0]["uuid"]).expect(202)
+    assert site.tenant.launch(key="once", imageRef="", **disks).expect(202).id == first
 
 
 def test_a_refused_launch_holds_nothing(site, cinder):

@@ -14,6 +14,7 @@ MAX_KEY_LENGTH = 255
 MAX_NAME_LENGTH = 255
 MAX_COUNT = 500
 MAX_NICS = 16
+MAX_VOLUMES = 64
 # An order's data is stored for each of its servers, and all in one log entry.
 MAX_BATCH_BYTES = 4 << 20
 
@@ -55,6 +56,8 @@ def check_order(order: LaunchOrder) -> None:
         return
     if chosen or order.fixed_address is not None:
         raise Invalid("Several servers cannot share one fixed address or port.")
+    if order.max_count * len(order.disks) > MAX_VOLUMES:
+        raise Invalid(f"One request may make at most {MAX_VOLUMES} volumes. Send several.")
     if len(order.name) > (room := MAX_NAME_LENGTH - len(f"-{order.max_count}")):
         raise Invalid(
             f"Each server's number is added to its name, so this name can have at most {room} "

@@ -5,7 +5,7 @@ that has a copy. It acknowledges a write only when every current copy has it.
 """
 
 import random
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -18,6 +18,8 @@ MAX_SIZE_GB = 16_384
 # A guest's root, its config drive and its flavor's disks may have the four before these.
 ROOT_DEVICE, DEVICES = "vda", tuple(f"vd{letter}" for letter in "efghijklmnopqrst")
 
+Gigabytes = Annotated[int, msgspec.Meta(ge=1, le=MAX_SIZE_GB)]
+Copies = Annotated[int, msgspec.Meta(ge=1, le=2)]
 Task = Literal["creating", "attaching", "detaching", "extending"]
 
 
@@ -84,8 +86,8 @@ class VolumeReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class NewVolume(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
-    size_gb: int
-    copies: int = 2
+    size_gb: Gigabytes
+    copies: Copies = 2
     image_id: str | None = None
     name: str | None = None
     description: str | None = None
@@ -117,9 +119,9 @@ class Volume(Record, kw_only=True, frozen=True):
     site: str
     created_at: int
     updated_at: int
-    size_gb: int
+    size_gb: Gigabytes
     # How many it should have.
-    copies: int
+    copies: Copies
     image_id: str | None
     is_bootable: bool
     name: str | None

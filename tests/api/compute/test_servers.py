@@ -37,7 +37,7 @@ def test_what_skerry_cannot_do_is_refused_and_creates_nothing(fleet):
     for field, value, cause in [
         ("personality", [{"path": "/etc/motd", "contents": "aGk="}], "personality"),
         ("trusted_image_certificates", ["a"], "signatures"),
-        ("block_device_mapping_v2", [volume], "volumes"),
+        ("block_device_mapping_v2", [volume], "volume_size"),
         ("security_groups", [{"name": "web"}], "web"),
         ("networks", [{"port": "a"}], "Port a"),
         ("hostname", "a", "hostname"),

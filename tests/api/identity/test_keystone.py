@@ -42,6 +42,8 @@ def test_the_catalog_points_at_the_endpoint_that_issued_the_token(cloud):
         "compute",
         "image",
         "network",
+        "block-storage",
+        "volumev3",
         "placement",
     ]
     assert all("site-002" in e["url"] for s in token["catalog"] for e in s["endpoints"])

@@ -161,9 +161,9 @@ async def _launch(call: Call, order: LaunchOrder, sent: _NewServer) -> Launched:
             raise Invalid(error.message) from None
     given, disks = [group.name for group in sent.security_groups], sent.block_device_mapping_v2
     if disks and (disks := tuple(disk for disk in disks if disk.is_volume)):
-        order, there = await with_volumes(call, order, disks, site)
-        if not site:
-            order = replace(order, site=(site := there))
+        if isinstance(ready := await with_volumes(call, order, disks, site), Launched):
+            return ready
+        order, site = ready, site or ready.site
     if not order.nics and FIXED_GROUPS.keys() >= set(given):
         return await (_send_resolved if disks else _send)(call, order, site)
     attempt = partial(_send_with_networks, call, order, site, given)

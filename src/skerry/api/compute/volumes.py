@@ -18,16 +18,17 @@ from skerry.api.compute.fields import (
 )
 from skerry.api.compute.servers import fetch
 from skerry.api.messages import Response, json_response
+from skerry.api.network import model
 from skerry.api.network.selection import Row
 from skerry.api.routing import Access
 from skerry.api.volume import sites
 from skerry.compute.attachments.volumes.orders import About, Attach, Detach
 from skerry.compute.launching.resolving import named_in_request
-from skerry.compute.orders import LaunchOrder
+from skerry.compute.orders import Launched, LaunchOrder
 from skerry.mapper import replace
 from skerry.models.servers import Server
 from skerry.models.volumes import DiskOrder
-from skerry.runtime.errors import Invalid, NotFound
+from skerry.runtime.errors import Invalid, NotFound, Unavailable
 
 _PATH = "/servers/{id}/os-volume_attachments"
 
@@ -121,24 +122,50 @@ async def detach(call: Call) -> Response:
 
 async def with_volumes(
     call: Call, order: LaunchOrder, sent: Sequence[Disk], site: str | None
-) -> tuple[LaunchOrder, str | None]:
-    """And the site at which its existing volumes now are. Those with no copies come to `site`."""
+) -> LaunchOrder | Launched:
+    """With no `site`, the order gets that of its existing volumes. A repeat may get its answer."""
     services, request = call.services, call.request
-    disks = tuple([await _disk_order(call, disk) for disk in sent])
+    sites.require_upgraded(services)
+    disks = tuple(map(_disk_order, sent))
     ids = [disk.volume_id for disk in disks if disk.volume_id]
     if sum(disk.is_root for disk in disks) > 1:
         raise Invalid("Only one disk can have the boot_index 0. Nothing was done.")
     if len(set(ids)) < len(ids) or (ids and order.max_count > 1):
         raise Invalid("A volume is attached once, as Skerry has no multi-attach. Nothing was done.")
-    found = [await named_in_request(sites.show(services, request, each)) for each in ids]
+    order = replace(order, disks=disks, disks_of=request.caller.project_id)
+    try:
+        there = await _gathered(call, order, site)
+    except (Invalid, Unavailable):
+        # A repeat gets its first answer, though a volume or an image that it names has gone since.
+        homes = [await model.home_of_id(services, each) for each in ids if not site]
+        tried: list[str | None] = [home.name for home in homes if home]
+        for name in tried or [site]:
+            if first := await services.compute.first_answer(
+                request.caller, replace(order, site=name)
+            ):
+                return first
+        raise
+    return order if site else replace(order, site=there)
+
+
+async def _gathered(call: Call, order: LaunchOrder, site: str | None) -> str | None:
+    """The site at which its existing volumes now are. Those with no copies come to `site`."""
+    asking, found = (call.services, call.request), []
+    for disk in order.disks:
+        if disk.new:
+            await sites.check_image(*asking, disk.new)
+        else:
+            found.append(volume := await named_in_request(sites.show(*asking, disk.volume_id)))
+            if volume.project_id != order.disks_of:
+                raise Invalid(f"Volume {volume.id} belongs to another project. Nothing was done.")
     for volume in sorted(found, key=lambda volume: not volume.current):
         site = site or volume.site
         if volume.site != site or not volume.current:
-            await sites.bring(services, request, volume.id, site)
-    return replace(order, disks=disks, disks_of=request.caller.project_id), site
+            await sites.bring(*asking, volume.id, site)
+    return site
 
 
-async def _disk_order(call: Call, disk: Disk) -> DiskOrder:
+def _disk_order(disk: Disk) -> DiskOrder:
     if disk.source_type == "snapshot":
         raise unsupported("snapshots of volumes")
     is_plain = disk.device_type in (None, "", "disk") and disk.disk_bus in (None, "", "virtio")
@@ -153,8 +180,10 @@ async def _disk_order(call: Call, disk: Disk) -> DiskOrder:
     if disk.source_type == "volume":
         return replace(order, volume_id=disk.uuid or "")
     size_gb = number(disk.volume_size or 0, "volume_size", 1)
-    look_up = sites.described(call.services, call.request, size_gb, disk.volume_type, disk.uuid)
-    return replace(order, new=await named_in_request(look_up))
+    try:
+        return replace(order, new=sites.described(size_gb, disk.volume_type, disk.uuid))
+    except NotFound as lack:
+        raise Invalid(lack.message) from None
 
 
 def _rows(call: Call, server: Server) -> dict[str, Row]:

@@ -50,20 +50,24 @@ def type_named(wanted: str) -> str:
     raise NotFound(f"Volume type {wanted[:255]} could not be found. Use {' or '.join(TYPES)}.")
 
 
-async def described(
-    services: Services, request: Request, size_gb: int, kind: str | None, image_id: str | None
-) -> NewVolume:
-    require_upgraded(services)
-    copies, least_gb = TYPES[type_named(kind or "default")], 1
-    if image_id:
-        look_up = current_image(
-            services.homes, services.tokens.copy, services.directory, request.caller, image_id
-        )
-        demands.check_image(image := await named_in_request(look_up))
-        least_gb = max(least_gb, demands.minimum_of(image).disk_gb)
-    if not least_gb <= size_gb <= MAX_SIZE_GB:
-        raise Invalid(f"This volume needs from {least_gb} to {MAX_SIZE_GB} GB. Nothing was done.")
+def described(size_gb: int, kind: str | None, image_id: str | None) -> NewVolume:
+    require_size(size_gb)
+    copies = TYPES[type_named(kind or "default")]
     return NewVolume(size_gb=size_gb, copies=copies, image_id=image_id or None)
+
+
+def require_size(size_gb: int) -> None:
+    if size_gb > MAX_SIZE_GB:
+        raise Invalid(f"A volume has at most {MAX_SIZE_GB} GB. Nothing was done.")
+
+
+async def check_image(services: Services, request: Request, new: NewVolume) -> None:
+    if new.image_id:
+        known = services.homes, services.tokens.copy, services.directory
+        image = await named_in_request(current_image(*known, request.caller, new.image_id))
+        demands.check_image(image)
+        if new.size_gb < (least_gb := demands.minimum_of(image).disk_gb):
+            raise Invalid(f"Image {image.id} needs a volume of {least_gb} GB. Nothing was done.")
 
 
 async def show(services: Services, request: Request, volume_id: str) -> Volume:

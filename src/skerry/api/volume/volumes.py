@@ -33,7 +33,7 @@ from skerry.compute.attachments.volumes.orders import Edit, Scan
 from skerry.compute.site.admin_calls import known_site
 from skerry.mapper import replace
 from skerry.models.labels import require_removable
-from skerry.models.volumes import MAX_SIZE_GB, TYPES, Volume
+from skerry.models.volumes import TYPES, Volume
 from skerry.runtime.errors import Invalid, NotFound
 
 ROOT = "/volume/v3"
@@ -124,9 +124,9 @@ async def create(services: Services, request: Request) -> Response:
             raise unsupported(feature)
     sent = convert({k: v for k, v in body.volume.items() if k not in _IGNORED}, _New, "volume")
     require_removable(sent.metadata or {})
-    new = await sites.described(
-        services, request, number(sent.size, "size", 1), sent.volume_type, sent.image
-    )
+    sites.require_upgraded(services)
+    new = sites.described(number(sent.size, "size", 1), sent.volume_type, sent.image)
+    await sites.check_image(services, request, new)
     new = replace(new, name=sent.display_name or sent.name, metadata=sent.metadata or {})
     new = replace(new, description=sent.display_description or sent.description)
     if (zone := sent.availability_zone) and homes.topology.find(zone) is None:
@@ -162,8 +162,7 @@ async def act(services: Services, request: Request) -> Response:
     match list(request.json(dict[str, Any]).items()):
         case [("os-extend", sent)]:
             size_gb = number(convert(sent, _Extend, "action").new_size, "new_size", 1)
-            if size_gb > MAX_SIZE_GB:
-                raise Invalid(f"A volume has at most {MAX_SIZE_GB} GB. Nothing was done.")
+            sites.require_size(size_gb)
             await _change(services, request, orders.Extend(size_gb))
             return Response(202)
         case [("os-set_bootable", sent)]:

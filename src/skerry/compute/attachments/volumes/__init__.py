@@ -29,6 +29,8 @@ def offer(
 ) -> list[list[_Offer]] | None:
     if not order.disks:
         return None
+    if len(hosts) > 1 and not all(disk.new for disk in order.disks):
+        raise Invalid("Several servers cannot share a volume. Nothing was done.")
     room, offers = copies.Room(tx), []
     room.free.subtract({name: n * flavor.shape.disk_gb for name, n in Counter(hosts).items()})
 

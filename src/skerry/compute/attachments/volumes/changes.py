@@ -25,6 +25,11 @@ from skerry.runtime.errors import Conflict, Invalid, NoCapacity, NotFound, TooLa
 
 # One read looks at so many rows at most, whatever its filters leave of them.
 MOST_SCANNED = 2000
+# All that a site takes from another of a volume that comes to it.
+_DESCRIPTION = (
+    *("project_id", "user_id", "created_at", "updated_at", "size_gb", "copies", "image_id"),
+    *("is_bootable", "name", "description", "metadata"),
+)
 
 
 def no_such_volume(volume_id: str) -> NotFound:
@@ -127,7 +132,8 @@ def _visible(
     if trail and trail.site != site:
         raise elsewhere(about.volume_id, trail.site, goes_to=trail.site)
     if not (volume or trail) and (arrival := about.arrival) and arrival.goes_to == site:
-        volume = replace(arrival, id=about.volume_id, site=site, goes_to=None, current=())
+        described = {name: getattr(arrival, name) for name in _DESCRIPTION}
+        volume = Volume(id=about.volume_id, site=site, **described)
     if volume is None or not caller.has("reader", volume.project_id):
         raise no_such_volume(about.volume_id)
     if volume.goes_to not in (None, may_go_to):

@@ -1,6 +1,7 @@
 """The leader's dealings with volumes' hosts: it takes their reports, and replaces lost copies."""
 
 import asyncio
+from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
@@ -34,6 +35,8 @@ SHUNNED_MS = 15_000
 # By then, no list that missed a volume at its new site is still reading its old one.
 MOVE_ENDS_MS = 2000 * errands.TIMEOUT_S
 AT_ONCE = 32
+# A host sends or takes so many new copies at a time, which leaves its guests some of its disk.
+COPYING_AT_ONCE = 4
 _LOST = "Its last copy is missing or broken."
 _FORGOTTEN = "A host has a later copy of it than its site remembers. Ask an admin."
 
@@ -48,11 +51,13 @@ class VolumeHosts:
             sessions,
             standing,
         )
-        self._has_any = asyncio.Event()
+        self._has_news = asyncio.Event()
+        # The hosts that were out of service when the last look found nothing to do.
+        self._unfit: set[str] | None = None
         homes.rpc.serve(VOLUME_ORDERS, self._orders, is_agent_of(homes.site))
         homes.rpc.serve(VOLUME_REPORTS, self._take_reports, is_agent_of(homes.site))
         homes.rpc.serve(VOLUME_IMAGE, self._image, is_agent_of(homes.site))
-        homes.watch(Volume, lambda _: self._has_any.set())
+        homes.watch(Volume, lambda _: self._has_news.set())
         homes.while_leading(
             partial(repeat, homes.runtime, "mend volumes", self._mend, every_s=ROUND_S)
         )
@@ -102,28 +107,36 @@ class VolumeHosts:
     async def _mend(self) -> None:
         homes, local = self._homes, self._homes.local
         while local.last(Volume) is None:
-            self._has_any.clear()
-            await self._has_any.wait()
+            self._has_news.clear()
+            await self._has_news.wait()
         unfit = {h.name for h in local.query(Host) if h.disabled or h.fenced or not h.up}
 
         def needs_care(volume: Volume) -> bool:
-            is_short = 0 < len(volume.current) < volume.copies and not volume.joining
-            return is_short or not unfit.isdisjoint((*volume.holders, volume.front))
+            is_short = volume.joining or 0 < len(volume.current) < volume.copies
+            return bool(is_short) or not unfit.isdisjoint((*volume.current, volume.front))
 
-        due = (v.id if needs_care(v) else None for v in resumable(local.query(Volume)))
-        ids = await homes.runtime.long_work.collect("", due)
-        await self._in_batches(self._mend_each, ids)
+        if self._has_news.is_set() or unfit != self._unfit:
+            self._has_news.clear()
+            self._unfit = None
+            every = (v if needs_care(v) else None for v in resumable(local.query(Volume)))
+            due = await homes.runtime.long_work.collect("", every)
+            self._unfit = None if due else unfit
+            busy = Counter(name for v in due if v.joining for name in (v.front, v.joining))
+            ids = [volume.id for volume in sorted(due, key=lambda volume: len(volume.current))]
+            await self._in_batches(partial(self._mend_each, busy), ids)
         if leaving := local.query(Volume).where(goes_to__gte="").limit(AT_ONCE).all():
             await asyncio.gather(*map(self._end_move, leaving))
 
-    def _mend_each(self, ids: list[str], tx: Transaction) -> None:
+    def _mend_each(self, busy: Counter[str], ids: list[str], tx: Transaction) -> None:
         require_all_known(tx, self._homes.site)
         room = copies.Room(tx)
         for volume in filter(None, (tx.get(Volume, each) for each in ids)):
             volume = _without_the_lost(tx, volume)
-            copies.save(tx, self._with_joiner(tx, room, volume))
+            copies.save(tx, self._with_joiner(tx, room, busy, volume))
 
-    def _with_joiner(self, tx: Transaction, room: copies.Room, volume: Volume) -> Volume:
+    def _with_joiner(
+        self, tx: Transaction, room: copies.Room, busy: Counter[str], volume: Volume
+    ) -> Volume:
         if (
             volume.joining
             or volume.is_new
@@ -131,7 +144,8 @@ class VolumeHosts:
             or not copies.working(tx, volume.current)
         ):
             return volume
-        if len(_staying(tx, volume.current)) >= volume.copies:
+        is_ready = copies.working(tx, [volume.front]) and busy[volume.front] < COPYING_AT_ONCE
+        if not is_ready or len(_staying(tx, volume.current)) >= volume.copies:
             return volume
         held, ranked = copies.claims_of(tx, volume.id), []
         for name, free_gb in room.free.items():
@@ -139,12 +153,13 @@ class VolumeHosts:
             has_gb = claim.reserved_gb if claim else 0
             is_shunned = claim and 0 <= tx.now_ms - claim.failed_ms < SHUNNED_MS
             is_fit = not (is_shunned or name in volume.current or self._standing.is_lost(name))
-            if is_fit and free_gb + has_gb >= volume.size_gb:
+            if is_fit and busy[name] < COPYING_AT_ONCE and free_gb + has_gb >= volume.size_gb:
                 ranked.append((name == volume.front, has_gb, free_gb, name))
         if not ranked:
             return volume
         _, has_gb, _, name = max(ranked)
         room.free[name] -= volume.size_gb - has_gb
+        busy.update((volume.front, name))
         return replace(volume, joining=name)
 
     async def _end_move(self, volume: Volume) -> None:
@@ -238,7 +253,7 @@ def _without_the_lost(tx: Transaction, volume: Volume) -> Volume:
     within reach."""
     if volume.task == "detaching" and copies.is_off(tx, volume.front):
         volume = rows.detached(tx, volume)
-    if volume.joining and not copies.working(tx, [volume.joining]):
+    if volume.joining and len(copies.working(tx, [volume.front, volume.joining])) < 2:
         volume = replace(volume, joining=None)
     if copies.working(tx, volume.current) and not volume.is_in_doubt:
         volume = copies.without(volume, [n for n in volume.current if copies.is_off(tx, n)])

@@ -6,7 +6,7 @@ from msgspec import UNSET, Meta, Struct, UnsetType
 
 from skerry.mapper import Procedure
 from skerry.models.servers import Server
-from skerry.models.volumes import DiskOrder, NewVolume, Volume
+from skerry.models.volumes import DiskOrder, Gigabytes, NewVolume, Volume
 from skerry.net.rpc import Method
 
 
@@ -20,7 +20,7 @@ class Edit(Struct, frozen=True, tag=True):
 
 
 class Extend(Struct, frozen=True, tag=True):
-    size_gb: int
+    size_gb: Gigabytes
 
 
 class Attach(Struct, frozen=True, tag=True):
