@@ -124,6 +124,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [A site learns a far port when a guest first sends to it](design/far-ports-on-demand.md)
 - [A launch pulls its port, and moved ports are rows at the region](design/moved-ports.md)
 - [What a launch from real tools costs](design/tools-cost.md)
+- [A site's own region stands in for it in lists of ports](design/ports-of-a-silent-site.md)
 - [Tenants' packets cross the WAN in WireGuard](design/private-wan.md)
 - [A launch is accepted before its address has come](design/late-addresses.md)
 - [One outlet that a host's routers share](design/shared-outlet.md)

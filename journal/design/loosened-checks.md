@@ -207,3 +207,8 @@ but only if the home of every named image is restoring and awaits that site's de
 - A test of the six seats' places went with them. It required any rack to leave two witnesses if it left two hosts, named in order. Its successor runs the fault, with the worst choice of hosts, but [a site of 12 or more must now keep three to six](every-host-a-witness.md#quorums).
   For the same reason, `resumption` leaves three hosts outside a lost rack in its new seeds of 16 hosts or more. Its other seeds leave two, as before.
 - A test powered off "the witnesses" of ten hosts, and left the others to hear of a vouch. All ten now sit, so it names six.
+
+## Lists of ports with a silent site
+
+Such a list was refused, and [now has that site's last known rows](ports-of-a-silent-site.md). `test_a_cut_site_serves_its_ports_and_nobody_calls_them_missing` expects those, and the refusal with `complete=true`.
+`verification/record` let no plain list lack any port. It now excuses one unless two sites had read it at its home from 5 s after its making.

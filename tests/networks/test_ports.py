@@ -133,7 +133,9 @@ def test_a_cut_site_serves_its_ports_and_nobody_calls_them_missing(fleet, neutro
     assert (len(own["ports"]), own["freshness"]["unavailable_sites"]) == (3, fleet.sites[:3])
     neutron.delete("port", unseen).expect(204)
     neutron.get("port", port).expect(503)
-    fleet.tenant.get(path_of("port")).expect(503)
+    fleet.tenant.get(path_of("port") + "?complete=true").expect(503)
+    last_known = {each["id"]: each["status"] for each in neutron.listed("port")}
+    assert last_known == {port["id"]: "UNKNOWN", other["id"]: "DOWN"}
     partial = fleet.tenant.get(path_of("port") + "?freshness=true").expect(200).json
     assert (len(partial["ports"]), partial["freshness"]["unavailable_sites"]) == (1, [FAR])
     assert neutron.ids("port", f"network_id={near['id']}") == [other["id"]]

@@ -180,3 +180,32 @@ class Outlet(Record, kw_only=True, frozen=True):
     router_id: str
     id: str
     address: str
+
+
+@model(
+    "told_port",
+    home="region",
+    key=("site", "kind", "id"),
+    indexes=[("site", "kind", "project_id")],
+)
+class ToldRow(Record, kw_only=True, frozen=True):
+    """A port, floating address or trail, as its site last told its own region."""
+
+    site: str
+    # Its model's name.
+    kind: str
+    id: str
+    project_id: str
+    # The record, or nothing for one that has been deleted.
+    row: bytes
+
+
+@model("told_ports", home="region", key=("site",))
+class Telling(Record, kw_only=True, frozen=True):
+    """How far a site's leader has told its rows. A late or repeated word does not count."""
+
+    site: str
+    round: int = 0
+    number: int = 0
+    # The region's revision when it last had all of the site's rows, or 0.
+    whole_at: int = 0

@@ -23,6 +23,10 @@ PAUSE_S = 0.1
 KEEP_S = 0.4
 
 
+def may_reach(rpc: Rpc, group: str) -> bool:
+    return not (rpc.is_majority(group, rpc.is_down) or rpc.is_out_of_reach(group))
+
+
 async def ask_each(
     homes: Homes, method: Method[Asked, Answer], asked: dict[str, Asked], within_s: float = STEP_S
 ) -> tuple[dict[str, Answer], list[str]]:

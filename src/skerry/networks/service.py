@@ -20,7 +20,7 @@ from skerry.net.channel import PATIENCE_S
 from skerry.net.topology import Identity
 from skerry.networks import ids, protocol, shares
 from skerry.networks.allowances import allowance_of
-from skerry.networks.asking import PAUSE_S, STEP_S, ask_each
+from skerry.networks.asking import PAUSE_S, STEP_S, ask_each, may_reach
 from skerry.networks.edits import Edit
 from skerry.networks.fetching import HeldPlans
 from skerry.networks.pieces import Pieces
@@ -131,8 +131,7 @@ class Networks:
         return False
 
     async def _reaches(self, _: Identity, region: str) -> bool:
-        rpc = self._homes.rpc
-        return not (rpc.is_majority(region, rpc.is_down) or rpc.is_out_of_reach(region))
+        return may_reach(self._homes.rpc, region)
 
     async def joins(self, caller: Caller, project_id: str, within_s: float = STEP_S) -> list[Join]:
         asked = caller.token, project_id

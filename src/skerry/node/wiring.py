@@ -17,6 +17,7 @@ from skerry.api.gateway import Gateway
 from skerry.api.routing import Routes
 from skerry.api.services import Services
 from skerry.compute.attachments.ports.serving import serve_ports
+from skerry.compute.attachments.ports.told import serve_told_ports
 from skerry.compute.fencing.neighbours import serve_knocks
 from skerry.compute.idempotency.key_claims import serve_key_claims, serve_withdrawals
 from skerry.compute.idempotency.key_life import KeyLife
@@ -153,6 +154,7 @@ async def start_node(
         serve_settling(homes)
         serve_admissions(homes, tokens)
         serve_told_usage(homes, tokens)
+        serve_told_ports(homes, tokens)
         node = RegionNode(*shared, RegionQuota(homes, tokens, deposits), index)
     else:
         serve_as_trustee(homes)

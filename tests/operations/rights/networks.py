@@ -15,10 +15,16 @@ RIGHTS = {
     "compute.change_port": NODES | USER,
     "compute.ports": NODES | USER,
     "compute.floating_addresses": NODES | USER,
+    "compute.told_ports": NODES | USER,
+    "compute.told_floating_addresses": NODES | USER,
     "compute.count_ports": NODES | USER,
     # A site speaks only for itself. It can read any plan, as it can the directory.
     "networks.state": SITES,
     "networks.copy": SITES,
+    "compute.begin_telling_ports": SITES,
+    "compute.tell_ports": SITES,
+    # It only hastens that.
+    "compute.await_told_ports": NODES,
     # A peer's own replica has whatever this would lend.
     "networks.lend": {"other site", "peer"},
     "networks.peers": SITES,

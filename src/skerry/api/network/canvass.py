@@ -10,11 +10,13 @@ from skerry.api.compute.ages import wants_ages, wants_every_site
 from skerry.api.messages import Request
 from skerry.api.services import Services
 from skerry.compute.attachments.ports.orders import Found, Scan
+from skerry.compute.site.host_admin import SETTINGS
 from skerry.directory import basis, project_region
 from skerry.mapper import Procedure, replace
 from skerry.mapper.ages import Freshness, read_since, some_of
 from skerry.mapper.large_tables import resumable
-from skerry.models.plans import Join, NetworkNames
+from skerry.models.formats import V0_9, fleet_uses
+from skerry.models.plans import Allowed, Join, NetworkNames
 from skerry.models.ports import Trail
 from skerry.net.topology import Topology
 from skerry.networks.moves import is_served
@@ -26,6 +28,7 @@ Answer = TypeVar("Answer")
 
 READ_WITHIN_S = 3.0
 FIRST_LOOK_S = 1.5
+SPEAK_WITHIN_S = 0.7
 _PORTS = (
     "ports and floating addresses. "
     "Try again later, or narrow the search to another site's network, port or server."
@@ -80,7 +83,10 @@ def may_lack_sites(request: Request) -> bool:
 
 
 class Canvass:
-    """One request's reads of several sites. Only a caller who reads ages can do without one."""
+    """One request's reads of several sites. Only a caller who reads ages can do without one.
+
+    A list may take a silent site's rows from that site's own region instead.
+    """
 
     def __init__(self, services: Services, request: Request, sought: str = _PORTS) -> None:
         """`sought` ends the refusal for a silent site."""
@@ -88,6 +94,8 @@ class Canvass:
         self._services, self._request, self._homes = services, request, services.homes
         self._may_lack_sites = may_lack_sites(request)
         self._silent: set[str] = set()
+        # The silent sites for which their regions have answered.
+        self.stood_in_for: set[str] = set()
         self._has_trusted_copy = self._has_caught_up = False
         self._joins: dict[str, list[Join] | None] = {}
         self._asked_at: float | None = None
@@ -100,12 +108,19 @@ class Canvass:
     @property
     def freshness(self) -> Freshness:
         """Its first answer grows old while it waits for the others."""
-        named = self._silent
+        named = self._silent | self.stood_in_for
         if self._has_trusted_copy and self._is_copy_old():
             named = named | self._other_sites()
         if self._asked_at is None:
             return Freshness(0, unavailable_sites=tuple(sorted(named)))
         return read_since(self._asked_at, tuple(sorted(named)))
+
+    def refuse_to_guess(self, noun: str) -> None:
+        """Before an empty list, as a region may lack a silent site's latest rows."""
+        if silent := sorted(self.stood_in_for):
+            raise Unavailable(
+                f"No such {noun} is known, but {some_of(silent)} cannot be asked. Try again later."
+            )
 
     async def are_any_stored(self, project_id: str | None) -> bool:
         """If the region is silent, a no comes from the directory's copy, and is only as recent."""
@@ -152,6 +167,10 @@ class Canvass:
                     self._asked_at = self._asked_at or asked_at
         return self._joins[project_id]
 
+    async def sites_of(
+        self, project_id: str | None, network_id: str = "", kind: Allowed = "port"
+    ) -> list[str]:
+        """Those that may store the project's rows of that kind, or one network's ports.
     async def require_region(self, project_id: str) -> None:
         """For a search that must not rest on the directory's copy."""
         if not self._may_lack_sites:
@@ -181,6 +200,7 @@ class Canvass:
                 raise
             return await self._every_site()
         self._asked_at = self._asked_at or asked_at
+        joins = [join for join in joins if kind == "port" or join.granted.get(kind)]
         return [join.site for join in joins if join.has_ports and network_id in ("", *join.blocks)]
 
     async def _every_site(self) -> list[str]:
@@ -199,20 +219,59 @@ class Canvass:
     async def ask(
         self, sites: Iterable[str], question: Procedure[Asked, Answer], asked: Asked
     ) -> list[Answer]:
-        return list((await self._ask_each(question, dict.fromkeys(sites, asked))).values())
+        read = partial(self._read, question)
+        return list((await self._ask_each(read, dict.fromkeys(sites, asked))).values())
 
-    async def scan(self, leads: Leads, question: Procedure[Scan, Found], scan: Scan) -> list[Found]:
-        topology, ask = self._homes.topology, partial(self._ask_each, question)
-        return list((await following_trails(topology, ask, leads, scan)).values())
+    async def scan(
+        self,
+        leads: Leads,
+        question: Procedure[Scan, Found],
+        scan: Scan,
+        stand_in: Procedure[tuple[str, Scan], Found] | None = None,
+    ) -> dict[str, Found]:
+        read = partial(self._read, question)
+        if stand_in and not (wants_ages(self._request) or wants_every_site(self._request)):
+            read = partial(self._read_or_recall, question, stand_in)
+        topology, ask = self._homes.topology, partial(self._ask_each, read)
+        return await following_trails(topology, ask, leads, scan)
+
+    async def _read(self, question: Procedure[Asked, Answer], site: str, asked: Asked) -> Answer:
+        return await self._homes.read(site, question, asked, READ_WITHIN_S)
+
+    async def _read_or_recall(
+        self,
+        question: Procedure[Scan, Found],
+        stand_in: Procedure[tuple[str, Scan], Found],
+        site: str,
+        scan: Scan,
+    ) -> Found:
+        """Not for a site that speaks and yet refuses, as it knows that its rows are in doubt."""
+        homes = self._homes
+        if site not in self.stood_in_for:
+            try:
+                return await self._read(question, site, scan)
+            except Unavailable:
+                if site == homes.site or not await self._is_silent(site):
+                    raise
+        region = homes.topology.group(site).region
+        found = await homes.read(region, stand_in, (site, scan), READ_WITHIN_S)
+        self.stood_in_for.add(site)
+        return found
+
+    async def _is_silent(self, site: str) -> bool:
+        with suppress(Unavailable):
+            await self._homes.read(site, SETTINGS, None, SPEAK_WITHIN_S)
+            return False
+        return fleet_uses(self._homes.local, V0_9)
 
     async def _ask_each(
-        self, question: Procedure[Asked, Answer], asked: dict[str, Asked]
+        self, read: Callable[[str, Asked], Awaitable[Answer]], asked: dict[str, Asked]
     ) -> dict[str, Answer]:
         answers: dict[str, Answer] = {}
 
         async def ask(site: str) -> None:
             try:
-                answers[site] = await self._homes.read(site, question, asked[site], READ_WITHIN_S)
+                answers[site] = await read(site, asked[site])
             except Unavailable:
                 self._silent.add(site)
 

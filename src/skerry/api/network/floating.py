@@ -2,6 +2,7 @@
 
 import re
 from functools import partial
+from typing import Final
 
 from msgspec import UNSET, UnsetType
 from msgspec.structs import asdict
@@ -28,7 +29,8 @@ from skerry.networks import edits, subnets
 from skerry.networks.ids import EXTERNAL_NETWORK
 from skerry.runtime.errors import Invalid, Unavailable
 
-KIND, NOUN = "floatingip", "floating address"
+KIND: Final = "floatingip"
+NOUN = "floating address"
 _ADDRESS = re.compile(r"[0-9]{1,3}(\.[0-9]{1,3}){3}")
 
 
@@ -62,6 +64,8 @@ async def list_all(walks: Walks, services: Services, request: Request) -> Respon
     select(request, [_row(_SAMPLE)])  # A filter is refused even if there is no row.
     canvass = Canvass(services, request)
     rows, marker = await sites.page_of(request, partial(_after, services, request, canvass))
+    if not (rows or "marker" in request.args):
+        canvass.refuse_to_guess(NOUN)
     body: Row = {f"{KIND}s": [trim(request, row) for row in rows]}
     if marker:
         body[f"{KIND}s_links"] = next_link(request, marker)
@@ -79,6 +83,7 @@ async def _after(
     scan = replace(scan, after=marker, is_descending=is_descending, limit=limit + 1)
     runs = []
     for project_id in sites.projects_listed(request):
+        stand_in = None
         if scan.ids and all(scan.ids):
             homes = [await model.home_of_id(services, each) for each in scan.ids]
             leads = Leads({home.name: {} for home in homes if home})
@@ -86,25 +91,31 @@ async def _after(
             leads = await whereabouts.leads_to(services, request, port_ids)
             scan = replace(scan, port_ids=port_ids)
         else:
-            leads = Leads({site: {} for site in await canvass.sites_of(project_id)})
+            leads = Leads({site: {} for site in await canvass.sites_of(project_id, kind=KIND)})
+            stand_in = None if scan.ids else orders.TOLD_FLOATING
         asked = replace(scan, project_id=project_id)
-        for found in await canvass.scan(leads, orders.FLOATING, asked):
+        for site, found in (await canvass.scan(leads, orders.FLOATING, asked, stand_in)).items():
             own = (each for each in found.floating if project_id in (None, each.row.project_id))
             rows = [_row(each) for each in own if sites.is_past(each.row.id, marker, is_descending)]
-            runs.append(Run(select(request, rows), found.reached))
+            unknown = {"status": "UNKNOWN"} if site in canvass.stood_in_for else {}
+            runs.append(Run([row | unknown for row in select(request, rows)], found.reached))
     return sites.merged(runs, is_descending, limit)
 
 
 async def of_project(services: Services, request: Request) -> tuple[list[Bound], Freshness]:
     """All of the caller's own."""
-    caller, canvass, found = request.caller, Canvass(services, request), []
-    pages = dict.fromkeys(await canvass.sites_of(caller.project_id), "")
-    for page in await canvass.ask(pages, orders.FLOATING, Scan(caller.token, caller.project_id)):
-        found += page.floating
-        if page.reached and (home := model.site_of_id(services.homes.topology, page.reached)):
-            scan = Scan(caller.token, caller.project_id, after=page.reached)
-            found += await _all_at(services, home.name, scan)
-    return found, canvass.freshness
+    caller, canvass, found = request.caller, Canvass(services, request), dict[str, Bound]()
+    scan = Scan(caller.token, caller.project_id)
+    leads = Leads({site: {} for site in await canvass.sites_of(caller.project_id, kind=KIND)})
+    while leads:
+        pages = await canvass.scan(leads, orders.FLOATING, scan, orders.TOLD_FLOATING)
+        found |= {each.row.id: each for page in pages.values() for each in page.floating}
+        reached = {site: page.reached for site, page in pages.items() if page.reached}
+        leads = Leads({site: {} for site in reached})
+        scan = replace(scan, after=min(reached.values(), default=None))
+    if not found:
+        canvass.refuse_to_guess(NOUN)
+    return list(found.values()), canvass.freshness
 
 
 async def show(services: Services, request: Request) -> Response:
@@ -128,7 +139,7 @@ async def _unlistable(services: Services, request: Request, address: str) -> Bou
     try:
         here = await _all_at(services, homes.site, scan)
         if own := next((each for each in here if each.row.floating.address == address), None):
-            await canvass.ask(await canvass.sites_of(project_id), orders.FLOATING, scan)
+            await canvass.ask(await canvass.sites_of(project_id, kind=KIND), orders.FLOATING, scan)
     except Unavailable:
         return own
     return None

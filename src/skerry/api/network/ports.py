@@ -1,8 +1,8 @@
 """Reading ports, which come from three sources and are merged by id.
 
 A plain launch's port is worked out from its server, which the listing index has. Any other is read
-at the site that stores it, and a router's is in its project's plan. While a site that could hold a
-match is unavailable, finding nothing on a first page is a 503.
+at the site that stores it, or at that site's region if it is silent. A router's is in its project's
+plan. While a site that could hold a match is unavailable, finding nothing on a first page is a 503.
 """
 
 import asyncio
@@ -38,7 +38,7 @@ from skerry.api.network.selection import (
 from skerry.api.network.sites import Run
 from skerry.api.network.walks import Walks
 from skerry.api.services import Services
-from skerry.compute.attachments.ports.orders import PORTS, Found, Scan
+from skerry.compute.attachments.ports.orders import PORTS, TOLD_PORTS, Found, Scan
 from skerry.directory import basis
 from skerry.listing.query import Listed
 from skerry.mapper.ages import Age, Freshness, some_of
@@ -193,8 +193,10 @@ class _Search:
         for project_id in [None] if scan.ids else sites.projects_listed(self._request):
             asked = replace(scan, project_id=project_id)
 
-            def read(leads: Leads, asked: Scan = asked) -> Awaitable[list[Found]]:
-                return self._canvass.scan(leads, PORTS, asked)
+            def read(leads: Leads, asked: Scan = asked) -> Awaitable[dict[str, Found]]:
+                # A region does not know whether a guest runs.
+                is_exact = asked.ids or "status" in filters
+                return self._canvass.scan(leads, PORTS, asked, None if is_exact else TOLD_PORTS)
 
             if scan.ids:
                 answers = await whereabouts.seeking(self._services, self._request, scan.ids, read)
@@ -202,14 +204,21 @@ class _Search:
                 answers = await read(Leads({site: {} for site in await self._sites(project_id)}))
             owner, steps = self._request.caller.project_id, self._first_matches(answers)
             runs.append(Run(await homes.runtime.long_work.collect(owner, steps)))
-            runs += [Run([], found.reached) for found in answers]
+            runs += [Run([], found.reached) for found in answers.values()]
         return runs
 
-    def _first_matches(self, answers: list[Found]) -> Iterator[Row | None]:
+    def _first_matches(self, answers: dict[str, Found]) -> Iterator[Row | None]:
         """One more than a page, though each site has sent that many."""
         homes, left, age = self._services.homes, self._limit + 1, self._stored_age()
         in_order = partial(sorted, key=_id_of, reverse=self._is_descending)
-        lists = [in_order(found.ports) for found in answers]
+        silent = answers.keys() & self._canvass.stood_in_for
+        # A port that has left a silent site is shown as its new site has it.
+        here = (answers[site].ports for site in answers.keys() - silent) if silent else ()
+        known = {row.id for ports in here for row, _ in ports}
+        lists = [
+            in_order(each for each in found.ports if not (site in silent and each[0].id in known))
+            for site, found in answers.items()
+        ]
         merged = heapq.merge(*lists, key=_id_of, reverse=self._is_descending)
         for _, copies in groupby(merged, _id_of):
             # One that moved between two sites' answers left the first with no server.
@@ -217,6 +226,8 @@ class _Search:
             if row.server_id and "device_id" in self._filters:
                 continue
             port = model.port_row(homes, row.project_id, row.port, row.server_id, is_on)
+            if silent and row.id not in known:
+                port["status"] = "UNKNOWN"
             yield port | {AGE: age} if (matches := self._matches(port)) else None
             if not (left := left - matches):
                 return

@@ -67,7 +67,8 @@ async def _count_ports_by_id(canvass: Canvass, sites: list[str], token: str, own
     """As a list finds them, for the sites' own counts may have a moving port twice, or never."""
     ids, leads, after = set[str](), Leads({site: {} for site in sites}), ""
     while True:
-        answers = await canvass.scan(leads, PORTS, Scan(token, owner, after=after, is_bare=True))
+        scan = Scan(token, owner, after=after, is_bare=True)
+        answers = (await canvass.scan(leads, PORTS, scan)).values()
         ids |= {row.id for found in answers for row, _ in found.ports if row.port.is_lasting}
         if not (after := min((found.reached for found in answers if found.reached), default="")):
             return len(ids)

@@ -159,9 +159,18 @@ async def send(services: Services, request: Request, site: str, order: PortOrder
         services.listing.note_write(server)
     if isinstance(order, orders.MakePort | orders.MakeFloating):
         await learn_of_ports(services, order.project_id)
+        await _await_told(services, site)
     elif isinstance(order, orders.Attach):
         await learn_of_ports(services, done.servers[0].project_id)
     return done
+
+
+async def _await_told(services: Services, site: str) -> None:
+    """So that lists keep the new row if its site falls silent. A large one's clients are there."""
+    homes = services.homes
+    if site != homes.site or homes.topology.group(site).parent:
+        with suppress(SkerryError):
+            await homes.rpc.call_group(site, orders.AWAIT_TOLD, None, ANSWER_WITHIN_S)
 
 
 async def learn_of_ports(services: Services, project_id: str) -> None:

@@ -25,7 +25,7 @@ from skerry.models.hosts import Host
 from skerry.models.ports import LateNic, PortRow
 from skerry.models.servers import Server
 from skerry.networks import edits, protocol, remains, shares
-from skerry.networks.asking import STEP_S
+from skerry.networks.asking import STEP_S, may_reach
 from skerry.networks.blocks.grants import ROOMY
 from skerry.networks.protocol import Lack, Readiness
 from skerry.runtime.backoff import Backoff
@@ -59,8 +59,7 @@ class LateNics:
         return self._may_reach_region(project_id) and fleet_uses(tx, V0_9)
 
     def _may_reach_region(self, project_id: str) -> bool:
-        rpc, region = self._homes.rpc, project_region(self._homes.topology, project_id)
-        return not (rpc.is_majority(region, rpc.is_down) or rpc.is_out_of_reach(region))
+        return may_reach(self._homes.rpc, project_region(self._homes.topology, project_id))
 
     def add(self, tx: Transaction, server: Server, order: LaunchOrder, token: str) -> None:
         assert order.known is not None

@@ -1,6 +1,6 @@
 """What an endpoint asks of the site that stores a port or a floating address."""
 
-from typing import Annotated
+from typing import Annotated, Any, TypeVar
 
 import zstandard
 from msgspec import UNSET, DecodeError, Meta, Struct, UnsetType, msgpack
@@ -11,6 +11,9 @@ from skerry.models.directory import Name, Text
 from skerry.models.plans import Counts, Tags
 from skerry.models.ports import FloatingRow, NicOrder, Port, PortRow, Trail
 from skerry.models.servers import Server
+from skerry.net.rpc import Method
+
+Asked = TypeVar("Asked")
 
 MAX_PAIRS = 10
 # Of the rows in one Found. Both ends must agree on it.
@@ -156,7 +159,6 @@ class Bound(Struct, frozen=True, array_like=True):
     row: FloatingRow
     fixed_address: str
     server_id: str
-    # A site of 0.7.0 gives none.
     details: PortDetails | None = None
 
 
@@ -210,11 +212,11 @@ class Found(Struct, frozen=True):
         return Found(packed=zstandard.compress(msgpack.encode(self), 1))
 
 
-class _Search(Procedure[Scan, Found]):
+class _Search(Procedure[Asked, Found]):
     """Its callers get their answers unpacked."""
 
-    def __init__(self, name: str) -> None:
-        super().__init__(name, Scan, Found)
+    def __init__(self, name: str, asked: Any) -> None:
+        super().__init__(name, asked, Found)
         self._decode, self.decode_reply = self.decode_reply, self._unpack
 
     def _unpack(self, reply: bytes) -> Found:
@@ -231,5 +233,10 @@ class _Search(Procedure[Scan, Found]):
 # Each takes a token.
 CHANGE = Procedure[tuple[str, PortOrder], Done]("compute.change_port", tuple[str, PortOrder], Done)
 COUNTS = Procedure[tuple[str, str], Counts]("compute.count_ports", tuple[str, str], Counts)
-PORTS = _Search("compute.ports")
-FLOATING = _Search("compute.floating_addresses")
+PORTS = _Search[Scan]("compute.ports", Scan)
+FLOATING = _Search[Scan]("compute.floating_addresses", Scan)
+# The same at the named site's own region, as that site last told it.
+TOLD_PORTS = _Search[tuple[str, Scan]]("compute.told_ports", tuple[str, Scan])
+TOLD_FLOATING = _Search[tuple[str, Scan]]("compute.told_floating_addresses", tuple[str, Scan])
+# At a site's leader. It returns once that region has all its rows, or that has taken long.
+AWAIT_TOLD = Method[None, None]("compute.await_told_ports", None, None)

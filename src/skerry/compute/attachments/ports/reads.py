@@ -1,7 +1,7 @@
 """Reads of a site's stored ports and floating addresses."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import partial
 from typing import TypeVar
@@ -10,8 +10,10 @@ from skerry.compute.attachments.ports import orders, promises
 from skerry.compute.attachments.ports.guards import project_seen_by
 from skerry.compute.attachments.ports.orders import Bound, Found, PortDetails, Scan
 from skerry.compute.site.settings import require_all_known
+from skerry.directory import Caller
 from skerry.identity import Tokens
-from skerry.mapper import Homes, Lagging, Reader, encode_record, replace
+from skerry.mapper import Homes, Lagging, Reader, Record, encode_record, replace
+from skerry.mapper.query import Query
 from skerry.models.plans import Counts
 from skerry.models.ports import FloatingRow, PortRow, Trail
 from skerry.models.servers import Server
@@ -24,6 +26,7 @@ from skerry.runtime.batches import until_full
 from skerry.runtime.errors import SkerryError
 
 R = TypeVar("R", PortRow, FloatingRow, Trail)
+Kept = TypeVar("Kept", bound=Record)
 
 # About ten milliseconds of work.
 MAX_ROWS_READ = 2000
@@ -85,14 +88,11 @@ def serve_reads(homes: Homes, tokens: Tokens) -> None:
         return not has_all and doubts.may_have_missed_moves(reader, seen)
 
     def trails(reader: Reader, asked: Scan) -> tuple[list[Trail], str | None]:
-        """Of each network, the latest that leads to each other site."""
         found, reached = scan(reader, Trail, replace(asked, needles=(), limit=MAX_ROWS_READ))
         for project_id, version in asked.versions.items():
             require_moves_heard(reader, project_id, version)
         require_settled(reader, lambda now: awaits_move(now, asked) or may_miss_a_port(asked, now))
-        away = sorted((each for each in found if not each.is_here), key=lambda each: each.version)
-        latest = {(each.network_id, each.site): each for each in away}
-        return [replace(each, port=None) for each in latest.values()], reached
+        return latest_away(found), reached
 
     def ports(reader: Reader, asked: Scan) -> Found:
         rows, reached = scan(reader, PortRow, asked)
@@ -103,12 +103,12 @@ def serve_reads(homes: Homes, tokens: Tokens) -> None:
         versions = {key: heard} if heard else {}
 
         def answer(some: list[PortRow], last: str | None) -> Found:
-            ends = sorted(filter(None, (last, reached, last_trail)), reverse=asked.is_descending)
             shown = [(row, is_active(reader, row)) for row in some]
-            end, frozen = next(iter(ends), None), frozen_among(reader, some)
+            end, frozen = first_end(asked, last, reached, last_trail), frozen_among(reader, some)
             return Found(shown, reached=end, trails=moved, versions=versions, frozen=frozen)
 
-        return page(reader, asked, list(map(_bare, rows)) if asked.is_bare else rows, answer)
+        rows = list(map(_bare, rows)) if asked.is_bare else rows
+        return page(asked, rows, answer, homes.rpc.own_group(reader.peer))
 
     def floating(reader: Reader, asked: Scan) -> Found:
         rows, reached = scan(reader, FloatingRow, asked)
@@ -119,26 +119,7 @@ def serve_reads(homes: Homes, tokens: Tokens) -> None:
             shown = [bound(reader, row) for row in some]
             return Found(floating=shown, reached=last or reached, trails=moved)
 
-        return page(reader, asked, rows, answer)
-
-    def page(
-        reader: Reader, asked: Scan, rows: list[R], answer: Callable[[list[R], str | None], Found]
-    ) -> Found:
-        """The first rows that fit. `answer` also gets the last one's id, if any are left out."""
-        rows = sorted(rows, key=lambda row: row.id, reverse=asked.is_descending)
-        if after := asked.after:
-            rows = [r for r in rows if (r.id < after if asked.is_descending else r.id > after)]
-        count = len(
-            list(until_full(rows, lambda row: len(encode_record(row)), orders.UNPACKED_BYTES))
-        )
-        while True:
-            found = answer(rows[:count], rows[count - 1].id if count < len(rows) else None)
-            if homes.rpc.own_group(reader.peer):
-                return found
-            found = found.pack()
-            if count <= 1 or (size := len(encode(found))) <= PAGE_BYTES:
-                return found
-            count = max(1, int(0.9 * count * PAGE_BYTES / size))
+        return page(asked, rows, answer, homes.rpc.own_group(reader.peer))
 
     def counts(reader: Reader, asked: tuple[str, str]) -> Counts:
         tokens.check(asked[0]).require("reader", asked[1])
@@ -148,6 +129,38 @@ def serve_reads(homes: Homes, tokens: Tokens) -> None:
     homes.serve_read(orders.PORTS, ports, any_node)
     homes.serve_read(orders.FLOATING, floating, any_node)
     homes.serve_read(orders.COUNTS, counts, any_node)
+
+
+def page(
+    asked: Scan,
+    rows: list[R],
+    answer: Callable[[list[R], str | None], Found],
+    is_near: bool = False,
+) -> Found:
+    """The first rows that fit. `answer` also gets the last one's id, if any are left out."""
+    rows = sorted(rows, key=lambda row: row.id, reverse=asked.is_descending)
+    if after := asked.after:
+        rows = [r for r in rows if (r.id < after if asked.is_descending else r.id > after)]
+    count = len(list(until_full(rows, lambda row: len(encode_record(row)), orders.UNPACKED_BYTES)))
+    while True:
+        found = answer(rows[:count], rows[count - 1].id if count < len(rows) else None)
+        if is_near:
+            return found
+        found = found.pack()
+        if count <= 1 or (size := len(encode(found))) <= PAGE_BYTES:
+            return found
+        count = max(1, int(0.9 * count * PAGE_BYTES / size))
+
+
+def first_end(asked: Scan, *ends: str | None) -> str | None:
+    return (max if asked.is_descending else min)(filter(None, ends), default=None)
+
+
+def latest_away(trails: list[Trail]) -> list[Trail]:
+    """Of each network, the latest that leads to each other site."""
+    away = sorted((each for each in trails if not each.is_here), key=lambda each: each.version)
+    latest = {(each.network_id, each.site): each for each in away}
+    return [replace(each, port=None) for each in latest.values()]
 
 
 def is_active(reader: Reader, row: PortRow) -> bool:
@@ -181,14 +194,22 @@ def _scan(
     if scan.ids:
         named = filter(None, (reader.get(kind, each) for each in scan.ids))
         return [row for row in named if caller.has("reader", row.project_id)], None
+    return first_matches(narrowed(caller, reader.query(kind), scan), scan)
+
+
+def narrowed(caller: Caller, query: Query[Kept], scan: Scan) -> Query[Kept]:
     caller.require("admin" if scan.project_id is None else "reader", scan.project_id)
-    query = reader.query(kind).order_by("-" * scan.is_descending + "id")
+    query = query.order_by("-" * scan.is_descending + "id")
     if scan.project_id is not None:
         query = query.where(project_id=scan.project_id)
     if scan.after is not None:
         query = query.where(**{"id__lt" if scan.is_descending else "id__gt": scan.after})
+    return query
+
+
+def first_matches(rows: Iterable[R], scan: Scan) -> tuple[list[R], str | None]:
     found, needles = [], [[text.encode() for text in texts] for texts in scan.needles]
-    for count, row in enumerate(query, 1):
+    for count, row in enumerate(rows, 1):
         stored = encode_record(row) if needles else b""
         if all(any(text in stored for text in texts) for texts in needles):
             found.append(row)

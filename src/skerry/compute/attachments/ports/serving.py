@@ -7,6 +7,7 @@ from skerry.compute.attachments.ports.changes import serve_changes
 from skerry.compute.attachments.ports.moving import settle
 from skerry.compute.attachments.ports.reads import serve_reads
 from skerry.compute.attachments.ports.relabelling import relabel
+from skerry.compute.attachments.ports.told import Teller
 from skerry.compute.far_ports import serve_far_ports
 from skerry.compute.site.settings import require_all_known
 from skerry.identity import Tokens
@@ -27,3 +28,4 @@ def serve_ports(homes: Homes, tokens: Tokens, gate: Gate) -> None:
     Copier(homes, tokens, holders, gate)
     await_moved_ports(homes)
     serve_far_ports(homes)
+    Teller(homes)
