@@ -42,6 +42,7 @@ from skerry.net.topology import Identity
 from skerry.networks import edits, ids, moves, peers, places, protocol, remains, storage
 from skerry.networks.allowances import allowance_of, highest, is_low, limit_of, with_more
 from skerry.networks.blocks.grants import Grants
+from skerry.networks.confirming import Confirmer
 from skerry.networks.names import changed_parts, find_names, is_large, without_parts
 from skerry.networks.pacing import EditPace
 from skerry.networks.pieces import PARCEL_BYTES, Parcel, Pieces, head_of
@@ -72,6 +73,7 @@ class PlanHome:
         self._homes, self._tokens, self._deposits = homes, tokens, deposits
         self._origin = homes.topology.group(homes.group).number
         self._has_news, self._pace = asyncio.Event(), EditPace(homes, deposits)
+        self._confirmer = Confirmer(homes)
         homes.rpc.serve(protocol.PIECES, self._read_pieces, any_node)
         homes.rpc.serve(protocol.COPY, self._copy, lambda peer: peer.role == "site")
         homes.serve_read(protocol.JOINS, self._read_joins, any_node)
@@ -162,6 +164,15 @@ class PlanHome:
         return peers.holders_for(plan, joins, reader.peer.site)
 
     def _change(self, tx: Transaction, change: Change) -> Changed | Awaited:
+        version = 0
+        try:
+            outcome = self._decide(tx, change)
+            version = outcome.plan.version if isinstance(outcome, Changed) else 0
+            return outcome
+        finally:
+            self._confirmer.note(change.number, version)
+
+    def _decide(self, tx: Transaction, change: Change) -> Changed | Awaited:
         project_id, proof = change.project_id, change.clearance
         role: Role = "admin" if change.edit.limits else "member"
         self._tokens.check(change.token).require(role, project_id)

@@ -4,6 +4,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from skerry.directory.log import Cursor, LogBatch
 from skerry.mapper import Procedure
 from skerry.models.plans import Allowed, Blocks, Counts, Join, MovedPort, Moves, Plan
 from skerry.models.ports import Trail
@@ -32,6 +33,23 @@ class Change(Struct, frozen=True):
     clearance: Clearance = Clearance()
     # The names of the pieces that its sender has. A node of 0.7.0 gives none, and gets the whole.
     held: bytes | None = None
+    # By which a Confirm names it.
+    number: int = 0
+
+
+class Confirm(Struct, frozen=True):
+    project_id: str
+    number: int
+    cursors: Annotated[list[Cursor], Meta(max_length=1)]
+
+
+class Confirmed(Struct, frozen=True):
+    """The trustees have the project's plan up to that version."""
+
+    version: int
+    # As from `await_confirmation`.
+    undone_to: int
+    batches: list[LogBatch]
 
 
 class Changed(Struct, frozen=True, tag=True):
@@ -177,6 +195,7 @@ class Inquiry(Struct, frozen=True):
 
 # At the region.
 CHANGE = Procedure[Change, Changed | Awaited]("networks.change", Change, Changed | Awaited)
+CONFIRM = Method[Confirm, Confirmed | None]("networks.confirm", Confirm, Confirmed | None)
 REOPEN = Procedure[Inquiry, None]("networks.reopen", Inquiry, None)
 STATE = Procedure[Statement, Standing]("networks.state", Statement, Standing)
 # It takes a token, a project and a port, and gives no trail for one that has been deleted. An admin

@@ -21,6 +21,7 @@ from skerry.net.topology import Identity
 from skerry.networks import ids, protocol, shares
 from skerry.networks.allowances import allowance_of
 from skerry.networks.asking import PAUSE_S, STEP_S, ask_each, may_reach
+from skerry.networks.confirming import Confirmation
 from skerry.networks.edits import Edit
 from skerry.networks.fetching import HeldPlans
 from skerry.networks.pieces import Pieces
@@ -141,9 +142,12 @@ class Networks:
         clearance, region = Clearance(), self._region(project_id)
         confirm = self._editor.before_change(NetworkNames, (project_id,))
         while True:
-            outcome = await self._send(Change(caller.token, project_id, edit, clearance))
-            if not isinstance(outcome, Awaited):
-                break
+            with (early := Confirmation(self._homes, self._copy, project_id)).asking():
+                asked = Change(caller.token, project_id, edit, clearance, number=early.number)
+                if not isinstance(outcome := await self._send(asked), Awaited):
+                    turn_at = self._clock.monotonic() + outcome.wait_s
+                    is_confirmed = await early.holds_for(outcome.plan.version)
+                    break
             may_be_closing, clearance = bool(clearance.sites), outcome.clearance
             inquiry = Inquiry(caller.token, project_id, clearance.version, outcome.item_ids)
             try:
@@ -154,11 +158,12 @@ class Networks:
                     if may_be_closing:
                         await self._homes.write(region, protocol.REOPEN, inquiry, LAST_TRY_S)
                 raise
-        digest, turn_at = digest_of(outcome.plan), self._clock.monotonic() + outcome.wait_s
-        await self._in_time(
-            confirm(lambda names: names is not None and names.digest == digest),
-            OutcomeUnknown(f"{region} has stored the change, but did not confirm it in time."),
-        )
+        if not is_confirmed:
+            digest = digest_of(outcome.plan)
+            await self._in_time(
+                confirm(lambda names: names is not None and names.digest == digest),
+                OutcomeUnknown(f"{region} has stored the change, but did not confirm it in time."),
+            )
         self._held.keep(project_id, outcome.plan)
         if outcome.shown_at:
             await self._await_relabelled(caller, project_id, outcome)

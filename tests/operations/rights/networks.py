@@ -18,6 +18,8 @@ RIGHTS = {
     "compute.told_ports": NODES | USER,
     "compute.told_floating_addresses": NODES | USER,
     "compute.count_ports": NODES | USER,
+    # Any node may read the directory.
+    "networks.confirm": NODES,
     # A site speaks only for itself. It can read any plan, as it can the directory.
     "networks.state": SITES,
     "networks.copy": SITES,
