@@ -30,7 +30,8 @@ def test_every_list_keeps_a_silent_sites_rows(fleet, neutron, stranger, network)
     free, used, gone = (there.port(network, name=name) for name in ("free", "used", "gone"))
     server_id = fleet.tenant.boot(site=FAR, **on(used, network))
     loose = there.floating().expect(201).json["floatingip"]
-    bound = there.floating(port_id=used["id"]).expect(201).json["floatingip"]
+    own = next(port for port in there.ports_of(server_id) if port["id"] != used["id"])
+    bound = there.floating(port_id=own["id"]).expect(201).json["floatingip"]
     there.delete("port", gone).expect(204)
     near = neutron.at(NEAR).port(network)
     foreign = stranger.at(FAR).port(stranger.network())

@@ -196,7 +196,6 @@ class ToldRow(Record, kw_only=True, frozen=True):
     kind: str
     id: str
     project_id: str
-    # The record, or nothing for one that has been deleted.
     row: bytes
 
 

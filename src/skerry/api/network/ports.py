@@ -39,6 +39,7 @@ from skerry.api.network.sites import Run
 from skerry.api.network.walks import Walks
 from skerry.api.services import Services
 from skerry.compute.attachments.ports.orders import PORTS, TOLD_PORTS, Found, Scan
+from skerry.compute.attachments.ports.rows import port_row_of
 from skerry.directory import basis
 from skerry.listing.query import Listed
 from skerry.mapper.ages import Age, Freshness, some_of
@@ -139,7 +140,7 @@ class _Search:
         of_routers = await self._of_routers()
         # Rows that show their ages are read last, as they must not wait for a slow site.
         if is_named or wants_ages(self._request):
-            stored = await self._stored()
+            stored = await self._stored(fleet)
             try:
                 rest = await of_servers(fleet)
             except Unavailable as refusal:
@@ -150,7 +151,7 @@ class _Search:
                 rest = Run([])
                 fleet.unavailable_sites.update(unheard)
         else:
-            stored, rest = await asyncio.gather(self._stored(), of_servers(fleet))
+            stored, rest = await asyncio.gather(self._stored(fleet), of_servers(fleet))
         return sites.merged([of_routers, *stored, rest], self._is_descending, limit)
 
     async def _of_routers(self) -> Run:
@@ -174,7 +175,7 @@ class _Search:
     def _may_have_routers(self, names: NetworkNames) -> bool:
         return names.has_routers and any(self._allows({"network_id": n}) for n in names.networks)
 
-    async def _stored(self) -> list[Run]:
+    async def _stored(self, fleet: FleetReader) -> list[Run]:
         """But not a named server's, which come with it."""
         filters, homes = self._filters, self._services.homes
         if "" not in filters.get("device_id", [""]):
@@ -202,10 +203,25 @@ class _Search:
                 answers = await whereabouts.seeking(self._services, self._request, scan.ids, read)
             else:
                 answers = await read(Leads({site: {} for site in await self._sites(project_id)}))
+            for site in answers.keys() & self._canvass.stood_in_for:
+                ports = answers[site].ports + await self._indexed(fleet, project_id, site)
+                answers[site] = replace(answers[site], ports=ports)
             owner, steps = self._request.caller.project_id, self._first_matches(answers)
             runs.append(Run(await homes.runtime.long_work.collect(owner, steps)))
             runs += [Run([], found.reached) for found in answers.values()]
         return runs
+
+    async def _indexed(
+        self, fleet: FleetReader, project_id: str | None, site: str
+    ) -> list[tuple[PortRow, bool]]:
+        """A silent site's ports that go with their servers."""
+        servers = fleet.query(Server).where(site=site, project_id=project_id)
+        return [
+            (port_row_of(server.project_id, port, server.id), False)
+            async for server in servers.each()
+            for port in server.ports
+            if not port.is_lasting
+        ]
 
     def _first_matches(self, answers: dict[str, Found]) -> Iterator[Row | None]:
         """One more than a page, though each site has sent that many."""

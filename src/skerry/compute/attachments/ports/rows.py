@@ -10,10 +10,8 @@ from skerry.models.servers import Server
 from skerry.networks import shares
 
 
-def put_port(tx: Transaction, project_id: str, port: Port, server_id: str = "") -> PortRow:
-    """Its server's copy is the caller's to change."""
-    old = tx.get(PortRow, port.id)
-    row = PortRow(
+def port_row_of(project_id: str, port: Port, server_id: str) -> PortRow:
+    return PortRow(
         id=port.id,
         project_id=project_id,
         network_id=port.network_id,
@@ -21,12 +19,17 @@ def put_port(tx: Transaction, project_id: str, port: Port, server_id: str = "") 
         port=port,
         server_id=server_id,
     )
+
+
+def put_port(tx: Transaction, project_id: str, port: Port, server_id: str = "") -> PortRow:
+    """Its server's copy is the caller's to change."""
+    old = tx.get(PortRow, port.id)
     if old is None and port.is_on_site_network:
         tx.add(Address(address=port.address, server_id=port.id))
     if old is None and port.is_lasting:
         shares.count(tx, project_id, "port", 1)
     shares.hold(tx, project_id, port.id, uses_of(old.port) if old else set(), uses_of(port))
-    return tx.put(row)
+    return tx.put(port_row_of(project_id, port, server_id))
 
 
 def delete_port(tx: Transaction, row: PortRow) -> None:

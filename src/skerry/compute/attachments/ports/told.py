@@ -1,11 +1,12 @@
 """A region's copy of its sites' ports and floating addresses. Lists use it for a silent site.
 
 A site's leader tells all its rows when it begins, and then each second's changes. The copy is only
-as recent as that, so nothing is decided by it (journal/design/ports-of-a-silent-site.md).
+as recent as that, so nothing is decided by it (journal/design/ports-of-a-silent-site.md). It lacks
+the ports that go with their servers, as the listing index has those.
 """
 
 import asyncio
-from collections.abc import Iterable
+from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from typing import Any, TypeVar
@@ -13,12 +14,11 @@ from typing import Any, TypeVar
 from msgspec import Struct, msgpack
 
 from skerry.compute.attachments.ports import orders, reads
-from skerry.compute.attachments.ports.orders import Found, Scan
+from skerry.compute.attachments.ports.orders import Bound, Found, Scan
 from skerry.compute.site.settings import require_all_known
 from skerry.identity import Tokens
 from skerry.mapper import Homes, Procedure, Reader, RecordChange, Transaction, replace
 from skerry.mapper.large_tables import resumable
-from skerry.mapper.schema import decode_record
 from skerry.models.formats import V0_9, fleet_uses
 from skerry.models.plans import Share
 from skerry.models.ports import FloatingRow, PortRow, Telling, ToldRow, Trail
@@ -90,12 +90,14 @@ class Teller:
             self._has_news.set()
             return
         for change in changes:
-            new = change.after
-            if not isinstance(new, Share):
-                if (row := new or change.before) and not isinstance(row, Share):
-                    self._changed[name, row.id] = None
-            elif new.moved_at != (old.moved_at if (old := change.before) else 0):
-                self._changed[name, new.project_id] = None
+            before, after = change.before, change.after
+            if isinstance(row := after or before, Share):
+                if after and after.moved_at != (before.moved_at if before else 0):
+                    self._changed[name, row.project_id] = None
+            elif row and _is_told(row):
+                self._changed[name, row.id] = None
+            if isinstance(row, PortRow) and row.port.floating:
+                self._changed[FloatingRow.schema.name, row.port.floating.id] = None
         if self._changed:
             self._has_news.set()
 
@@ -126,7 +128,7 @@ class Teller:
         homes, self._sent, self._answered = self._homes, 0, 0
         begun = await homes.write(self._region, BEGIN, None)
         found = (
-            (name, row.schema.primary.values(row)[0])
+            (name, row.schema.primary.values(row)[0]) if _is_told(row) else None
             for name, kind in KINDS.items()
             for row in resumable(homes.local.query(kind))
         )
@@ -152,12 +154,24 @@ class Teller:
             return key, key[1], msgpack.encode(moves_heard(local, key[1]))
         if (record := local.get(kind, key[1])) is None:
             return key, "", b""
-        record = replace(record, port=None) if kind is Trail else record
-        return key, record.project_id, msgpack.encode(record)
+        return key, record.project_id, msgpack.encode(_as_told(local, record))
 
     @property
     def _region(self) -> str:
         return self._homes.topology.group(self._homes.site).region
+
+
+def _is_told(row: object) -> bool:
+    return not isinstance(row, PortRow) or row.port.is_lasting
+
+
+def _as_told(reader: Reader, row: PortRow | FloatingRow | Trail) -> Struct:
+    """Without what no list shows."""
+    if isinstance(row, FloatingRow):
+        return reads.bound(reader, row)
+    if isinstance(row, Trail):
+        return replace(row, port=None)
+    return replace(row, port=replace(row.port, names={}, needs=(), floating=None))
 
 
 def serve_told_ports(homes: Homes, tokens: Tokens) -> None:
@@ -217,29 +231,33 @@ def _ports(tokens: Tokens, reader: Reader, asked: tuple[str, Scan]) -> Found:
 
 def _floating(tokens: Tokens, reader: Reader, asked: tuple[str, Scan]) -> Found:
     site, scan = asked
-    rows, reached = _scan(tokens, reader, site, FloatingRow, scan)
+    shown = dict[str, Bound]()
 
-    def bound(row: FloatingRow) -> orders.Bound:
-        if (told := reader.get(ToldRow, site, PortRow.schema.name, row.port_id)) is None:
-            return orders.Bound(row, "", "")
-        at = decode_record(PortRow, told.row)
-        details = replace(orders.PortDetails.of(at.port, None), status="UNKNOWN")
-        if at.server_id:
-            details = replace(details, device_id=at.server_id, device_owner=f"compute:{site}")
-        return orders.Bound(row, at.port.address, at.server_id, details)
+    def read(row: bytes) -> FloatingRow:
+        bound = msgpack.decode(row, type=Bound)
+        shown[bound.row.id] = replace(
+            bound, details=bound.details and replace(bound.details, status="UNKNOWN")
+        )
+        return bound.row
 
     def answer(some: list[FloatingRow], last: str | None) -> Found:
-        return Found(floating=list(map(bound, some)), reached=last or reached)
+        return Found(floating=[shown[row.id] for row in some], reached=last or reached)
 
+    rows, reached = _scan(tokens, reader, site, FloatingRow, scan, read)
     return reads.page(scan, rows, answer)
 
 
 def _scan(
-    tokens: Tokens, reader: Reader, site: str, kind: type[R], scan: Scan
+    tokens: Tokens,
+    reader: Reader,
+    site: str,
+    kind: type[R],
+    scan: Scan,
+    read: Callable[[bytes], R] | None = None,
 ) -> tuple[list[R], str | None]:
     caller, telling = tokens.check(scan.token), reader.get(Telling, site)
     query = reads.narrowed(caller, reader.query(ToldRow), scan)
     if not (telling and telling.whole_at > reader.restored_at):
         raise Unavailable(f"{site} has not told its region of its ports.")
-    told: Iterable[ToldRow] = query.where(site=site, kind=kind.schema.name)
-    return reads.first_matches((decode_record(kind, each.row) for each in told), scan)
+    told = (each.row for each in query.where(site=site, kind=kind.schema.name))
+    return reads.first_matches(map(read or kind.schema.decode, told), scan)
