@@ -35,7 +35,7 @@ def test_every_list_keeps_a_silent_sites_rows(fleet, neutron, stranger, network)
     there.delete("port", gone).expect(204)
     near = neutron.at(NEAR).port(network)
     foreign = stranger.at(FAR).port(stranger.network())
-    fleet.world.run_for(3)
+    fleet.world.run_for(4)
     ports, addresses = neutron.listed("port"), neutron.listed("floatingip")
     silence(fleet)
 
@@ -52,14 +52,14 @@ def test_every_list_keeps_a_silent_sites_rows(fleet, neutron, stranger, network)
     assert {row["instance_id"] for row in nova["floating_ips"]} == {None, server_id}
     every = fleet.admin.get(path_of("port")).expect(200)
     assert {near["id"], free["id"], foreign["id"]} <= {port["id"] for port in every.json["ports"]}
-    assert every.headers["Skerry-Unavailable-Sites"] == "1"
-    stranger.client.get(f"{path_of('port')}?project_id={free['project_id']}").expect(403)
+    assert every.headers["skerry-unavailable-sites"] == "1"
+    assert stranger.ids("port") == [foreign["id"]]
 
 
 def test_nothing_is_called_missing_on_a_regions_word(fleet, neutron, network):
     there = neutron.at(FAR)
     there.port(network), there.floating().expect(201)
-    fleet.world.run_for(3)
+    fleet.world.run_for(4)
     silence(fleet)
     unseen, address = there.port(network, name="new"), there.floating(description="new")
     neutron.get("port", unseen).expect(503)
@@ -88,13 +88,13 @@ def test_a_port_that_has_moved_to_a_silent_site_is_never_left_out(
 ):
     port = neutron.at(NEAR).port(network)
     neutron.at(FAR).port(network)
-    fleet.world.run_for(3)
+    fleet.world.run_for(4)
     monkeypatch.setattr(told, "GATHER_S", 30.0)
     fleet.tenant.boot(site=FAR, **on(port))
     silence(fleet)
     fleet.tenant.get(path_of("port")).expect(503)
     fleet.heal()
-    fleet.world.run_for(45)
+    fleet.world.run_for(65)
     silence(fleet)
     assert statuses(neutron, "port")[port["id"]] == "UNKNOWN"
 
@@ -103,7 +103,7 @@ def test_a_new_leader_tells_what_the_last_did_not(fleet, neutron, network, monke
     monkeypatch.setattr(told, "BATCH_BYTES", 500)
     there = neutron.at(FAR)
     ports = [there.port(network) for _ in range(6)]
-    fleet.world.run_for(3)
+    fleet.world.run_for(4)
     fleet.cut(FAR)
     for port in (ports.pop(0), ports.pop(2), ports.pop()):
         there.delete("port", port).expect(204)

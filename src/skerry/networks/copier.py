@@ -426,9 +426,10 @@ class Copier:
             self._note(noted)
 
         if changes and self._homes.is_leader:
-            if not self._new_uses:
+            added = [change for change in changes if change.stored.after]
+            if added and not self._new_uses:
                 self._homes.runtime.spawn(note_soon(), "look at a project's blocks")
-            self._new_uses += changes
+            self._new_uses += added
             for use in (c.before for c in changes if self._next_rounds and not c.stored.after):
                 if use:
                     self._offer_freed(use)

@@ -9,6 +9,7 @@ from skerry.models.plans import Blocks, Moves, Plan, PlanCopy, SeenPlan, Share, 
 from skerry.networks import edits, moves, shares
 from skerry.networks.allowances import highest
 from skerry.networks.blocks import spans
+from skerry.networks.blocks.holding import surely_held
 from skerry.networks.peers import tie_wholly_to
 from skerry.networks.protocol import Standing, Statement
 from skerry.runtime.errors import Unavailable
@@ -52,8 +53,8 @@ def take(statement: Statement, standing: Standing, settle: Settle, tx: Transacti
     if (join := standing.join).blocks_version > share.blocks_version:
         blocks = _less_returns(join.blocks, said.blocks, before.blocks)
         share = replace(share, blocks=blocks, blocks_version=join.blocks_version)
-        # Only a site that has gone back can have ports in what the region has taken.
-        for key, held in before.blocks.items():
+        # Only a site that has gone back can have ports, but frozen ones, in what was taken.
+        for key, held in surely_held(tx, before).items():
             if key not in join.blocks or spans.without(held, join.blocks[key]):
                 shares.look_again(tx, project_id, key)
     returned = highest(share.returned, standing.join.returned)

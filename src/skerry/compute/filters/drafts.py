@@ -3,7 +3,6 @@
 import asyncio
 import hashlib
 import math
-from collections import defaultdict
 from collections.abc import Callable
 
 import msgspec
@@ -35,19 +34,31 @@ class Draft:
         self.basis: object = None
         self.machine: MachineFilters | None = None
         self.parts: dict[str, Part] = {}
-        # By project.
-        self.claims: dict[str, list[Claim]] = {}
+        # By project, and then by host and server. Only their bearing is kept current.
+        self.claims: dict[str, dict[tuple[str, str], Claim]] = {}
         self._barred: dict[str, list[str]] = {}
         self._has_old_claims, self._noted = True, set[str]()
         # Of its last answer: the tag, and each part's digest.
         self.tag: int | None = None
         self._sent: dict[str, bytes] = {}
 
-    def note(self, project_id: str, is_claim: bool = False) -> None:
-        if is_claim or project_id in self.claims:
-            self._has_old_claims |= is_claim
+    def note(self, project_id: str, server_id: str = "") -> None:
+        """With a server, only if that is here."""
+        claims = self.claims.get(project_id)
+        if claims and not (server_id and all((h, server_id) not in claims for h in self.hosts)):
             self._noted.add(project_id)
             self.has_news.set()
+
+    def note_claim(self, before: Claim | None, after: Claim | None) -> None:
+        if before and before.guest:
+            self.note(key := before.guest.project_id)
+            self.claims.get(key, {}).pop((before.host, before.server_id), None)
+            if not self.claims.get(key, True):
+                del self.claims[key]
+        if after and after.guest:
+            key = after.guest.project_id
+            self.claims.setdefault(key, {})[after.host, after.server_id] = after
+            self.note(key)
 
     def note_all(self) -> None:
         self.basis = None
@@ -63,13 +74,11 @@ class Draft:
         if not self._noted:
             return set()
         if self._has_old_claims:
-            found = defaultdict(list)
+            self.claims, self._has_old_claims = {}, False
             for host in self.hosts:
                 for claim in reader.query(Claim).where(host=host):
-                    if claim.guest:
-                        found[claim.guest.project_id].append(claim)
-            self._noted |= found.keys() - self.claims.keys()
-            self.claims, self._has_old_claims = dict(found), False
+                    self.note_claim(None, claim)
+            self.has_news.clear()
         noted, self._noted = self._noted, set()
         unheard = (reader.row(Host, host) and is_unheard(reader, host) for host in self.hosts)
         self.is_whole = not (reader.restored_at and any(unheard))
@@ -88,7 +97,7 @@ class Draft:
         """A host keeps the ports that it has of a guest that is neither given any nor barred."""
         assert self.machine is not None
         key, barred, wirings = project.project_id, [], []
-        for claim in self.claims[key]:
+        for _, claim in sorted(self.claims[key].items()):
             address = claim.guest and claim.guest.address
             wiring = project.servers.get(claim.server_id)
             has_address = addresses.is_held_for(reader, address or "", claim.server_id)

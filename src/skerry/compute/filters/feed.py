@@ -219,31 +219,48 @@ class FilterFeed:
             for server in homes.local.query(Server):
                 self._note(server, wiring_of(server))
             self._note_all()
+        changed = defaultdict[str, list[str]](list)
         for change in changes or ():
-            if after := change.after:
-                self._note(after, wiring_of(after))
-            elif before := change.before:
-                self._note(before, None)
+            server = change.after or change.before
+            if server and self._note(server, change.after and wiring_of(server)):
+                changed[server.project_id].append(server.id)
+        for project_id, server_ids in changed.items():
+            self._note_servers(project_id, server_ids)
 
-    def _note(self, server: Server, wiring: Wiring | None) -> None:
+    def _note(self, server: Server, wiring: Wiring | None) -> bool:
+        """Whether that is news."""
         servers = self._servers[server.project_id]
-        if servers.pop(server.id, None) != wiring:
-            self._note_project(server.project_id)
+        is_news = servers.pop(server.id, None) != wiring
         if wiring is not None:
             servers[server.id] = wiring
         elif not servers:
             del self._servers[server.project_id]
             self._projects.pop(server.project_id, None)
             self._outdated.discard(server.project_id)
+        return is_news
+
+    def _note_servers(self, project_id: str, server_ids: list[str]) -> None:
+        """Their own machines hear of them, and others only if what all share has changed."""
+        kept = self._projects.get(project_id)
+        if not kept or kept.is_unsure or project_id in self._outdated:
+            return self._note_project(project_id)
+        self._outdated.add(project_id)
+        if self._project(project_id).shared is not kept.shared:
+            server_ids = [""]
+        for draft in self._drafts.values():
+            for server_id in server_ids:
+                draft.note(project_id, server_id)
 
     def _note_claims(self, changes: list[RecordChange[Claim]] | None) -> None:
+        if changes is None:
+            self._note_all()
         for change in changes or ():
             before, after = change.before, change.after
             if self._homes.local.restored_at or bearing_of(before) != bearing_of(after):
-                for claim in (before, after):
-                    for draft in self._drafts.values() if claim and claim.guest else ():
-                        if claim and claim.guest and claim.host in draft.hosts:
-                            draft.note(claim.guest.project_id, is_claim=True)
+                claim = after or before
+                for draft in self._drafts.values():
+                    if claim and claim.host in draft.hosts:
+                        draft.note_claim(before, after)
 
     def _note_outlets(self, changes: list[RecordChange[Outlet]] | None) -> None:
         for outlet in filter(None, (change.after or change.before for change in changes or ())):

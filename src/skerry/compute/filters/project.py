@@ -101,7 +101,8 @@ class ProjectFilters:
     def follow(self, earlier: "ProjectFilters") -> None:
         """So that parts can see at once that they still hold."""
         if self.shared == earlier.shared:
-            self.shared = earlier.shared
+            self.shared, self._groups = earlier.shared, earlier._groups
+            self._domains, self._elsewhere = earlier._domains, earlier._elsewhere
 
     def knows(self, wiring: Wiring) -> bool:
         return self._has_plan or all(port.is_on_site_network for port in wiring.ports.values())
@@ -171,7 +172,7 @@ class ProjectFilters:
         """By network."""
         found = defaultdict[str, set[str]](set)
         for wiring in self.servers.values():
-            for port in wiring.ports.values():
+            for port in (port for port in wiring.ports.values() if port.network_id):
                 found[port.network_id].update(filter(None, wiring.hosts))
         return found
 

@@ -67,7 +67,11 @@ def running_low(reader: Reader, share: Share, plan: Plan, site: str) -> Iterator
     for subnet in plan.all(Subnet):
         if (key := subnet.network_id) in share.blocks or key in hinted:
             held = held_for(share, plan, Lack(key, subnet.id))
-            if 2 * count_idle(reader, key, held) < spans.size(held) or (key in hinted and not held):
+            size = spans.size(held)
+            # Moves cut blocks into many runs, and one count of them all usually settles it.
+            most = _count_taken(reader, key, held[0][0], held[-1][1]) if held else 0
+            is_low = 2 * most > size and 2 * count_idle(reader, key, held) < size
+            if is_low or (key in hinted and not held):
                 yield subnet.id
 
 

@@ -1,8 +1,8 @@
 """A region's copy of its sites' ports and floating addresses. Lists use it for a silent site.
 
-A site's leader tells all its rows when it begins, and then each second's changes. The copy is only
-as recent as that, so nothing is decided by it (journal/design/ports-of-a-silent-site.md). It lacks
-the ports that go with their servers, as the listing index has those.
+A site's leader tells all its rows when it begins, and then its changes in batches. The copy is
+only as recent as that, so nothing is decided by it (journal/design/ports-of-a-silent-site.md). It
+lacks the ports that go with their servers, as the listing index has those.
 """
 
 import asyncio
@@ -34,7 +34,8 @@ R = TypeVar("R", PortRow, FloatingRow, Trail)
 # A model's name and a row's id.
 Key = tuple[str, str]
 
-GATHER_S = 1.0
+# Changes wait so long for each other, unless an answer waits for one, as it may for so long.
+GATHER_S, AWAIT_S = 3.0, 1.0
 # An idle site finds out so soon that its region has been restored.
 CHECK_EVERY_S = 600.0
 BATCH_BYTES = 32 << 10
@@ -106,7 +107,7 @@ class Teller:
         if homes.is_leader and may_reach(homes.rpc, self._region) and self._round:
             self._has_news.set()
             self._is_awaited.set()
-            await asyncio.wait([told := asyncio.create_task(self._told.wait())], timeout=GATHER_S)
+            await asyncio.wait([told := asyncio.create_task(self._told.wait())], timeout=AWAIT_S)
             told.cancel()
 
     async def _tell(self) -> None:
