@@ -135,3 +135,21 @@ def test_a_guest_that_loses_its_last_port_is_barred(site, neutron):
     neutron.detach(server_id, *neutron.ports_of(server_id)).expect(202)
     news = told(site, HOSTS[0])
     assert (news.filters.ports, news.barred) == ({}, {server_id})
+
+
+def test_a_waiting_host_hears_of_its_own_servers_groups_and_of_a_new_peer(site, neutron):
+    network, web = neutron.network(site=FAR), neutron.make("security_group", name="web")
+    server_id = boot(site, neutron, 0, **on(network))
+    (port,) = neutron.ports_of(server_id)
+
+    def after(change):
+        filters_on(site, 0)
+        waiting = site.agent.begin(asking(site, HOSTS[0], told(site, HOSTS[0]).digest))
+        site.world.run_for(0.1)
+        change()
+        return waiting.result().filters
+
+    regrouped = after(lambda: neutron.put("port", port, security_groups=[web["id"]]).expect(200))
+    assert [name.partition("/")[2] for name in regrouped.groups] == [web["id"]]
+    joined = after(lambda: boot(site, neutron, 1, **on(network)))
+    assert [segment.peers for segment in joined.networks.values()] == [ENDS[1:]]

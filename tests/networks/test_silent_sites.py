@@ -116,4 +116,6 @@ def test_a_new_leader_tells_what_the_last_did_not(fleet, neutron, network, monke
     silence(fleet)
     unknown = {key for key, status in statuses(neutron, "port").items() if status == "UNKNOWN"}
     assert unknown == {port["id"] for port in ports}
-    assert fleet.leader(fleet.regions[0]).program.homes.local.query(ToldRow).count() == len(ports) + 1
+    assert (
+        fleet.leader(fleet.regions[0]).program.homes.local.query(ToldRow).count() == len(ports) + 1
+    )

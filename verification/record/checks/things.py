@@ -6,6 +6,9 @@ from verification.record.checks.record import INF, Record, site_of
 from verification.record.checks.thing_model import AT_SITE, IN_PLAN, NEVER, Sighting, Thing, holds
 from verification.record.workload import GOOD, NETS, SETS, UNSURE, Line
 
+# A connected site's region has its ports and floating addresses so soon.
+TOLD_WITHIN_S = 5.0
+
 
 def vouched_time(record: Record, call: Line, fields=None):
     """The time that a read vouches for."""
@@ -351,9 +354,19 @@ def check_sighting(
             record.flag(f"N3 a {label} shows a deleted {name}", call, fields)
 
 
+def may_be_untold(thing: Thing, call: Line) -> bool:
+    """Unless two sites have read it at its home since, which shows that it was then connected."""
+    hearers = {
+        site_of(r.call)
+        for r in thing.reads
+        if r.seen and r.since > thing.born + TOLD_WITHIN_S and r.end < call["t0"]
+    }
+    return len(hearers) < 2
+
+
 def check_partial_lists(record: Record) -> None:
-    """A silent site excuses only what is there, and only for a caller that sent
-    `freshness=true`."""
+    """A silent site excuses what is there for a caller that sent `freshness=true`, and for others
+    only what was made there too late."""
     for call in record.thing_calls:
         if (
             call["verb"] != "list"
@@ -382,7 +395,11 @@ def check_partial_lists(record: Record) -> None:
                 and t.key not in call["saw"]
                 and t.surely(call["t0"], call["t1"])
                 and t.doomed > call["t1"]
-                and (not call["query"] or t.make.get("site") not in (None, *call["named"]))
+                and (
+                    t.make.get("site") not in (None, *call["named"])
+                    if call["query"]
+                    else not may_be_untold(t, call)
+                )
             ]
         if missing:
             record.flag(

@@ -68,6 +68,7 @@ def shown(kind: str, row):
         fields |= dict(
             port=row["port_id"] or "", ip=row["floating_ip_address"], fixed=row["fixed_ip_address"]
         )
+        fields |= {"state": "UNKNOWN"} if row["status"] == "UNKNOWN" else {}
     elif kind == "volume":
         fields["count"] = row["size"]
         if row["status"] in ("available", "in-use"):

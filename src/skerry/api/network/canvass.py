@@ -167,18 +167,16 @@ class Canvass:
                     self._asked_at = self._asked_at or asked_at
         return self._joins[project_id]
 
-    async def sites_of(
-        self, project_id: str | None, network_id: str = "", kind: Allowed = "port"
-    ) -> list[str]:
-        """Those that may store the project's rows of that kind, or one network's ports.
     async def require_region(self, project_id: str) -> None:
         """For a search that must not rest on the directory's copy."""
         if not self._may_lack_sites:
             caller = self._request.caller
             self._joins[project_id] = await self._services.networks.joins(caller, project_id)
 
-    async def sites_of(self, project_id: str | None, network_id: str = "") -> list[str]:
-        """Those that may store the project's ports and floating addresses, or one network's.
+    async def sites_of(
+        self, project_id: str | None, network_id: str = "", kind: Allowed = "port"
+    ) -> list[str]:
+        """Those that may store the project's rows of that kind, or one network's ports.
 
         Only the region knows them. Without it, any site may have some.
         """
