@@ -104,7 +104,7 @@ class Teller:
 
     async def _await_told(self, _: Identity, __: None) -> None:
         homes = self._homes
-        if homes.is_leader and may_reach(homes.rpc, self._region) and self._round:
+        if homes.is_leader and may_reach(homes.rpc, self._region) and fleet_uses(homes.local, V0_9):
             self._has_news.set()
             self._is_awaited.set()
             await asyncio.wait([told := asyncio.create_task(self._told.wait())], timeout=AWAIT_S)
