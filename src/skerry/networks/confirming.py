@@ -102,7 +102,7 @@ class Confirmation:
         """Whether no restore can undo that version, and this node shows it."""
         homes = self._homes
         with suppress(SkerryError, TimeoutError):
-            said = self._answer and await asyncio.wait_for(self._answer, AWAIT_S)
+            said = await asyncio.wait_for(self._answer, AWAIT_S) if self._answer else None
             if said and said.version >= version and said.undone_to < max(self._known, 1):
                 if said.batches and self._position() < version:
                     await self._copy.store(said.batches)

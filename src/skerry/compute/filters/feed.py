@@ -221,9 +221,9 @@ class FilterFeed:
             self._note_all()
         changed = defaultdict[str, list[str]](list)
         for change in changes or ():
-            server = change.after or change.before
-            if server and self._note(server, change.after and wiring_of(server)):
-                changed[server.project_id].append(server.id)
+            row = (after := change.after) or change.before
+            if row and self._note(row, wiring_of(after) if after else None):
+                changed[row.project_id].append(row.id)
         for project_id, server_ids in changed.items():
             self._note_servers(project_id, server_ids)
 
