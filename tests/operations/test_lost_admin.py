@@ -1,12 +1,8 @@
 """The operator's directory can always make an admin."""
 
-from contextlib import suppress
-
 import pytest
 
 from skerry.lab.client import Client
-from skerry.runtime.errors import Refused
-from tests.lab.waiting import eventually
 
 USERS = "/identity/v3/users"
 
@@ -22,12 +18,7 @@ def test_each_way_to_lose_the_only_admin_has_a_way_back(make_desk):
         made = desk.run("fleet", "admin", "--yes", *name)
         with open(made["password_file"]) as file:
             account = made["user"], file.read().strip(), made["project"]
-
-        def log_in():
-            with suppress(Refused):  # The site copies the change a moment later.
-                return anonymous.log_in(*account)
-
-        return eventually(log_in)
+        return anonymous.log_in(*account)
 
     for method, path, body in (
         ("DELETE", "/identity/v3/projects/{project}/users/{user}/roles/admin", None),

@@ -1,5 +1,6 @@
 """`skerry fleet admin`."""
 
+import asyncio
 import secrets
 from pathlib import Path
 
@@ -11,6 +12,7 @@ from skerry.cli.repairs import confirm, finish, with_crew, yes_option
 from skerry.directory.gate import await_confirmation
 from skerry.directory.placement import home_of
 from skerry.identity.bootstrap import ADMIN, bootstrap
+from skerry.mapper.ages import BOUND_MS
 from skerry.node.private_files import write_private
 from skerry.operator.repair.crew import Crew
 from skerry.runtime.errors import OutcomeUnknown, SkerryError, Unavailable
@@ -47,11 +49,10 @@ def admin(fleet_dir: Path, as_json: bool, yes: bool, name: str) -> None:
             await await_confirmation(operator.homes, home)
         except SkerryError as error:
             raise OutcomeUnknown(f"{error} The password is in {path}.") from None
+        # Until a site has copied the change, it calls the new password wrong.
+        await asyncio.sleep(BOUND_MS / 1000)
         return path
 
     path = with_crew(fleet_dir, work)
-    text = (
-        f"{name} is an admin in the project {name}, at every connected site within 5 s. "
-        f"Its password is in {path}."
-    )
+    text = f"{name} is an admin in the project {name}. Its password is in {path}."
     finish(as_json, text, user=name, project=name, password_file=str(path))
