@@ -24,15 +24,18 @@ from skerry.lab.geography import round_trip_ms
 from skerry.lab.plan import Hub
 
 LARGE_SITES = 5
+SIZES = 1, 2, 1, 3, 1, 2, 1, 6
 SETTLE_S = 12
 WARM_UP = 10
 
 
-def idle(sites, seconds):
-    """For each site's nodes: the CPU ms a second, and the resident MB."""
-    nodes = {
-        site["name"]: [psutil.Process(node["pid"]) for node in site["nodes"]] for site in sites
-    }
+def idle(lab, sites, seconds):
+    """For each site: the CPU ms a second and the resident MB of its nodes, and then its agents."""
+    nodes = {}
+    for site in sites:
+        agents = [agent for agent in lab.cluster["agents"] if agent["site"] == site["name"]]
+        for role, own in (("nodes", site["nodes"]), ("agents", agents)):
+            nodes[site["name"], role] = [psutil.Process(each["pid"]) for each in own]
 
     def spent_ms(name):
         threads = (t for node in nodes[name] for t in Path(f"/proc/{node.pid}/task").iterdir())
@@ -41,13 +44,14 @@ def idle(sites, seconds):
     time.sleep(SETTLE_S)
     before = {name: spent_ms(name) for name in nodes}
     time.sleep(seconds)
-    return {
+    costs = {
         name: (
             (spent_ms(name) - before[name]) / seconds,
             sum(n.memory_info().rss for n in own) / 1e6,
         )
         for name, own in nodes.items()
     }
+    return {name: costs[name, "nodes"] + costs[name, "agents"] for name, _ in costs}
 
 
 def launch_ms(lab, site, node, count):
@@ -71,26 +75,27 @@ def reserve(lab, site):
 
 def measure(lab, options):
     other, parent = lab.cluster["sites"][-2:]
-    alone = idle([parent], options.seconds)[parent["name"]]
-    sizes = Counter((1, 2, 1, 3)[turn % 4] for turn in range(options.hubs))
+    alone = idle(lab, [parent], options.seconds)[parent["name"]]
+    sizes = Counter(SIZES[turn % len(SIZES)] for turn in range(options.hubs))
     for servers, count in sorted(sizes.items()):
         launch.grow(lab, count, hub=Hub(servers, parent["name"]))
     hubs = lab.cluster["sites"][LARGE_SITES:]
-    costs = idle([other, parent, *hubs], options.seconds)
-    print("| Site | Its nodes' CPU, ms a second | Their MB |\n|---|---|---|")
-    print("| The parent, before its hubs | {:.1f} | {:.0f} |".format(*alone))
-    print("| Another large site, afterwards | {:.1f} | {:.0f} |".format(*costs[other["name"]]))
-    print("| The parent of {} | {:.1f} | {:.0f} |".format(len(hubs), *costs[parent["name"]]))
+    costs = idle(lab, [other, parent, *hubs], options.seconds)
+    row = "| {} | {:.1f} | {:.0f} | {:.1f} | {:.0f} |".format
+    print("| Site | Its nodes' CPU, ms a second | Their MB | Its agents' CPU | Their MB |")
+    print("|---|---|---|---|---|")
+    print(row("The parent, before its hubs", *alone))
+    print(row("Another large site, afterwards", *costs[other["name"]]))
+    print(row(f"The parent of {len(hubs)}", *costs[parent["name"]]))
     for servers in sorted(sizes):
-        alike = [costs[hub["name"]] for hub in hubs if len(hub["nodes"]) == servers]
-        cpu, memory = map(statistics.median, zip(*alike, strict=True))
-        print(f"| A hub of {servers} | {cpu:.1f} | {memory:.0f} |")
+        alike = [costs[hub["name"]] for hub in hubs if len(hub["hosts"]) == servers]
+        print(row(f"A hub of {servers}", *map(statistics.median, zip(*alike, strict=True))))
 
     print("\n| Launch at | Round trip to the parent, ms | p50; p99, ms |\n|---|---|---|")
-    for site in (parent, *{len(hub["nodes"]): hub for hub in hubs}.values()):
+    for site in (parent, *{len(hub["hosts"]): hub for hub in hubs}.values()):
         reserve(lab, site)
         nodes, way_ms = site["nodes"], round_trip_ms(site["position"], parent["position"])
-        what = "The parent" if site is parent else f"A hub of {len(nodes)}"
+        what = "The parent" if site is parent else f"A hub of {len(site['hosts'])}"
         way = "" if site is parent else f"{way_ms:.0f}"
         print(f"| {what} | {way} | {launch_ms(lab, site, 0, options.launches)} |")
         if len(nodes) == 1:

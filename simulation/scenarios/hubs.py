@@ -28,6 +28,7 @@ from skerry.store.snapshot import read_snapshot
 from skerry.store.witnesses.steward import DEAD_AFTER_S
 
 LARGE_SITES, HUBS = 3, (1, 2, 3)
+STALL_S = 1.5
 
 
 class HubsScenario(FleetScenario):
@@ -119,6 +120,14 @@ class HubsScenario(FleetScenario):
         storm.note("lose %s", node.name)
         node.power_off()
         storm.later(lambda: node.start(), 2 * DEAD_AFTER_S, DEAD_AFTER_S)
+        self.world.after(storm.chance.uniform(0, 2), self._stall_the_far_voter, storm)
+
+    def _stall_the_far_voter(self, storm: Storm) -> None:
+        """Each write then needs its disk, which is otherwise quicker than the way back."""
+        for node in self.large:
+            if node.program and self.hubs[1] in node.program.hosting.replicas:
+                storm.note("stall the disk of %s", node.name)
+                node.drive.stalled_until = max(node.drive.stalled_until, self.world.now + STALL_S)
 
     def _change_parent(self, storm: Storm) -> None:
         hub = storm.chance.choice(self.hubs)

@@ -29,7 +29,10 @@ ADVICE = {
     "held_up": "Start that replica or those hosts. Else: `skerry group vouch --without-witnesses`.",
     "left_out": "A power cut might now need a vouch. Check its disk, its CPU and its link.",
     "resumed": "Nothing was lost. Mend the silent replica, as the site can lose no other.",
-    "parent": "Mend the parent or its link, or see `skerry site set-parent`.",
+    "parent": (
+        "Mend the parent or its link, or see `skerry site set-parent`. If a file is named, move it "
+        "elsewhere."
+    ),
     "replaced": "If it returns, it is the next spare. If not: `skerry group remove`, and add one.",
     "replica_lag": "Check its disk and its link.",
     "archives": "Upgrade its agents, or mend their disks. Until then, back it up often.",
