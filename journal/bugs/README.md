@@ -154,6 +154,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A node that could hear but not send swallowed quota notes](mute-node-swallowed-notes.md)
 - [A node that is replaced while its region is down gives out tokens that its site refuses](replaced-nodes-tokens-fail-while-region-is-down.md)
 - [A node that missed an upgrade came to lead](old-release-came-to-lead.md)
+- [The last release opened this one's data](last-release-opened-newer-data.md)
 - [A node trusted its copy of the directory however stale it was](stale-directory.md)
 - [A node with no leader signed for its site's quota notes, and dropped them](leaderless-node-drops-quota-notes.md)
 - [A note stayed with one host, though the others returned](note-stayed-with-one-host.md)

@@ -3,7 +3,7 @@
 **Decision.** A hub of one or two servers keeps one more ordinary Raft replica inside a node process of its parent. For one server it is a learner that every commit awaits, and for two it is the third voter.
 A site of three nodes and few hosts seats its parent's nodes as witnesses. [The manual](../../docs/internals/hubs.md) has the rules, and [the guarantees](../../docs/guarantees.md#hubs) what each size survives.
 
-**Result.** A launch at a hub of one costs one round trip to its parent and 5 to 9 ms. At the other sizes it costs what it does anywhere. A parent needs no new process.
+**Result.** A launch at a hub of one costs one round trip to its parent and 5 or 6 ms. At the other sizes it costs what it does anywhere. A parent needs no new process.
 
 ## The problem
 
@@ -16,28 +16,61 @@ A hub of five waited for a vouch after a power cut that killed a node, as hosts 
 |---|---|---|
 | A process at the parent for each hub, enrolled as a member | The store needs almost no change. | 3,525 more processes of about 70 MB, certificates and ports. A new parent means enrolling about 12 machines, so no one command can do it. Every caller must learn to skip that member. |
 | The parent as one more holder of the hub's encrypted archive | No state in the parent's memory, and a parent cannot read it. | An archive has only committed entries, so replies, reads, listings and payments would each need a gate. It cannot vote, so a hub of two needs a second mechanism. |
-| **A replica inside the parent's node** | One mechanism for both sizes. The wait is in the commit, so nothing can leak past it. Recovery, snapshots and changes of members are the store's own. A new parent is a change of the map. | The parent holds the hub's state in memory, with its copy of the directory, and can read it. |
+| **A replica inside the parent's node** | One mechanism for both sizes. The wait is in the commit, so nothing can leak past it. Recovery, snapshots and changes of members are the store's own. A new parent is a change of the map. | The parent stores the hub's whole state, with its copy of the directory, and can read it. |
 
 Only the last was built.
 
 ## Costs
 
-Two runs of `python -m benchmarks.hubs --launches 120 --seconds 15`, on three cores of a machine that was busy with other work, with no loss and an empty directory. It counts no agents. The second run, in brackets, shared its cores.
+Two runs of `python -m benchmarks.hubs --launches 150 --seconds 15`, on eight cores of a machine that was busy with other work, with no loss and an empty directory. The second run is in brackets.
+Each server of a hub has an agent, with the fake driver. A large site has one agent for all its hosts.
 
-| Site | Idle CPU of its nodes, ms a second | MB | Round trip to its parent, ms | Launch p50; p99, ms |
-|---|---|---|---|---|
-| A large site, before and after the hubs were added elsewhere | 10.8; 10.2 (9.5; 9.4) | 211; 212 | | |
-| The parent of 8 hubs of one, 4 of two and 4 of three | 24.8 (21.7) | 215 | | 3.0; 4.2 (5.7; 12.9) |
-| One server | 4.9 (4.7) | 73 | 25 | 29.7; 58.7 (33.6; 41.8) |
-| One server, cut | | | | 2.3; 4.4 (4.2; 10.0) |
-| Two servers | 8.3 (7.3) | 143 | 37 | 2.9; 3.9 (4.2; 11.3) |
-| Two servers, one dead | | | 37 | 40.8; 41.9 (43.5; 48.4) |
-| Three servers | 11.0 (9.9) | 212 | 31 | 2.8; 4.2 (3.8; 10.6) |
+| Site | Idle CPU of its nodes, ms a second | Their MB | Of its agents | Their MB | Round trip to its parent, ms | Launch p50; p99, ms |
+|---|---|---|---|---|---|---|
+| A large site with no hub | 12.9 (15.1) | 212 | 2.3 (2.6) | 67 | | |
+| The parent of 8 hubs of one, 4 of two, 2 of three and 2 of six | 27.4 (32.4) | 216 (219) | 2.5 (2.6) | 67 | | 2.7; 9.1 (3.3; 5.8) |
+| One server | 5.6 (6.5) | 75 | 0.7 (0.8) | 66 | 25 | 29.7; 32.7 (30.7; 43.1) |
+| One server, cut | | | | | | 2.0; 7.0 (2.2; 7.4) |
+| Two servers | 10.0 (10.7) | 142 | 1.3 (1.5) | 132 | 37 | 3.2; 6.1 (2.6; 5.7) |
+| Two servers, one dead | | | | | 37 | 41.9; 48.1 (41.6; 49.5) |
+| Three servers | 13.9 (15.7) | 211 | 2.0 (2.4) | 199 | 35 | 5.3; 24.6 (3.2; 9.4) |
+| Six servers | 14.4 (16.2) | 212 | 5.9 (6.6) | 398 | 31 | 4.5; 10.2 (3.5; 5.4) |
 
-So a hub costs its parent about 0.9 ms a second, and 5,000 idle sites of that mix would use about 42 cores in their nodes, before what a large fleet adds. A site that is no hub stayed under its counted ceilings.
+So a hub costs its parent 0.9 to 1.1 ms a second. A site that is no hub stayed under its counted ceilings.
 
-**A large directory is the real cost.** A far replica is a whole copy of its hub. One of 300,000 keys, about as large as the directory of 50,000 projects, took 102 MB, and 0.48 to 0.60 s to load in three tries.
-That is 1.2 GB at a parent of 12 such hubs, and the load stops that node's event loop for nearly an election's timeout. It happens when a far replica opens or takes a snapshot. Each change of the directory also crosses to the parent once for each hub.
+## A far replica holds no keys
+
+Each hub has the whole directory, and at first its far replica had all of that in memory. Now its state is its snapshot's file and the entries since, which it puts together only to compact or to serve a download.
+`python -m benchmarks.far_replicas` has 12 hubs of 300,000 keys, about the directory of 50,000 projects. The two versions took turns, three times each, on one core.
+
+| | MB more | Longest stall, ms | CPU seconds |
+|---|---|---|---|
+| Opening all 12, with tables | 1,055 | 494 to 738 | 5.1 to 6.5 |
+| Without | 1 | 8 to 10 | 1.0 to 1.1 |
+| Then writing each one's state in turn, with tables | 1 | 133 to 142 | 2.5 to 2.8 |
+| Without | 76 to 84 | 17 to 19 | 3.2 to 3.5 |
+
+Those logs were empty. A log is compacted at a quarter to three eighths of its snapshot's size, so a hub of that size adds up to 14 MB of entries, and writes its snapshot four times as often as before. Neither was measured.
+
+| Not chosen | Why |
+|---|---|
+| Leave the directory out of far replicas | It would save the parent's disk and the WAN too. But a server that recovers from a far replica would then differ from its peer at the same index. |
+| Download each new snapshot from the hub | It sends the whole state over the WAN again, and a restore still needs the entries applied to it. |
+
+A snapshot that goes bad on the disk can no longer be written afresh from memory. The far replica then closes, finds the damage as it opens, and copies the hub's state.
+Each change of the directory still crosses to the parent once for each hub, and a download is in memory until it is on disk.
+
+## Quota after a restore from the parent
+
+A restored site recounts its quota, and rebuilds no lost guest until every site has answered. Among thousands of sites that may be never. But a hub of one gives rights away only once its keeper has that entry,
+so the servers in the keeper's log are still covered, first by what the ledger thinks that the hub holds and then by what the hub declares. The restore leaves a record that says so for one epoch, and the recount goes on behind it.
+
+- A hub that was restored while its parent was down could have declared a smaller use, and the keeper's older copy would then be uncovered. So a restored hub gives no count while alone.
+- A guest that was launched alone may have taken a deleted server's rights. So the rule holds only once every host is heard or fenced, and ends if such a guest is found.
+- It is not used for a hub of two, whose far voter lags, nor when a node of the parent is given up.
+- If the keeper's disk is lost or rolled back along with the hub's, the restore takes an older copy for whole, and a rebuild can exceed the quota until the recount.
+
+Keeping the idle rights too, with no recount, would need a hub to make no statement at all while alone. Then it could fetch no rights from a ledger. This was argued and tested in the simulator, and is not in the quota's model.
 
 ## What a hub of two cannot do
 
@@ -60,12 +93,17 @@ Two servers are never all the voters, even at the founding. One could add the fa
 | A hub of two | The same nodes, only from 10 s after a server's death | Seated all the time, one slow sync would make the far voter awaited, and a cut would then stop two live servers. |
 | No parent | Three nodes of its region, only beside two hosts | At first it needed no hosts. A test then showed a site that stopped when a node died with its region. |
 
-Seating every live host of a large site was not built. Each seat is 1.4 polls a second, so 40 seats would add about 95 messages a second to each idle site. It should ride on the agents' sessions first.
+A larger site [seats every live host](every-host-a-witness.md).
 
 ## Checks
 
 `verification/record` ran twice with `--profile hubs` and twice with `hub_disks`, for 130,000 calls in all, on cores that were mostly too busy for it to judge timing. Its one violation was
 [the known false alarm](../bugs/checker-misses-a-lists-silent-sites.md), as far as could be told, for a cut large site's aggregates. About 160 seeds of `hubs` found one bug of hubs.
+
+On real processes, a hub of one was put back on an old copy of its disks in a cut, and launched a server. It answered 404 for one that only its parent had. At the heal it refused for 0.1 s, began a new epoch, and kept its own history.
+The parent kept the other in a file, which `skerry doctor` named. The design says that such a hub stops. It stops only for that moment, as the two histories cannot be merged, and a person would have nothing to decide.
+
+The planted bug of a far voter that answers before its sync was once missed in 100 seeds, as a sync is quicker than the way back to the hub. The storm now stalls that disk while a server is dead.
 
 ## Wrong guesses
 
@@ -76,11 +114,7 @@ Seating every live host of a large site was not built. Each seat is 1.4 polls a 
 
 ## What is left, in order
 
-1. **Lists of ports and floating addresses** still get 503 while a site that stores some is silent, hub or not. They need rows in the index. Reading a dead hub's far replica would cover only hubs of one and two.
-2. **A restore from the parent recounts quota,** so its servers cannot be rebuilt until every site has answered. The parent's copy now has every payment, so the rights could be kept. That also needs the hub to send no
-   statement while alone, and no note at all until its keeper has its present epoch. Then a record in the restored state would tell `quota/rights.py` to keep the incarnation. Check it in `verification/escrow` first.
-3. **Keep the directory out of far replicas,** or load them in slices. A keeper needs no tables at all: it could store the hub's snapshots and entries unread.
-4. A hub of one that reboots while its whole parent is silent serves at once, also when its region then shows that it lost writes. It could wait for the parent in that case.
-5. A hub of one cannot grow, and no site can become a hub or cease to be one.
-6. A vouch that accepts a loss was once seen to wait for witnesses whose agents ran. A likely cause is that they had been told of a later set, and an unseated host polls only a leader.
-7. The guests of a hub of two could start in a cut if both hosts' archives agree.
+1. A hub of one that reboots while its whole parent is silent serves at once, also when its region then shows that it lost writes. It could wait for the parent in that case.
+2. A hub of one cannot grow, and no site can become a hub or cease to be one.
+3. A vouch that accepts a loss was once seen to wait for witnesses whose agents ran. A likely cause is that they had been told of a later set, and an unseated host polls only a leader.
+4. The guests of a hub of two could start in a cut if both hosts' archives agree.
