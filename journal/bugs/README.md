@@ -408,6 +408,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [An expired credential logs in at a node whose date is behind](expired-credential-works-at-a-slow-clock.md)
 - [An id as a marker still skipped rows, whatever a site remembered](markers-with-no-state.md)
 - [An image could be confirmed, or left, with its data at one site](image-with-one-copy.md)
+- [An image that only two hubs had could never be read](image-left-behind-at-two-hubs.md)
 - [An image's upload leaves no receipt](upload-leaves-no-receipt.md)
 - [An import puts a site in a retired region](import-accepts-a-retired-region.md)
 - [An incomplete body removed a gateway, or opened every port](incomplete-bodies-did-something-else.md)

@@ -3,6 +3,7 @@
 import pytest
 
 from skerry.hubs import whereabouts
+from skerry.monitoring.doctor import diagnose
 from skerry.operator.repair.backups import restore_from_archives
 from skerry.operator.repair.hubs import set_parent
 from skerry.operator.repair.replicas import hand_over, vouch
@@ -100,6 +101,8 @@ def test_with_a_server_long_dead_it_resumes_from_an_old_disk(hub, who):
     hub.until_whole()
     hub.world.run_for(3)
     assert not hub.replica.status().witnesses
+    operator = hub.fleet.operator
+    assert not operator.run(diagnose(operator.program, [hub.fleet.groups[HUB]])).troubles
     assert min(hub.rename_s(server_id, "whole") for _ in range(3)) < hub.round_trip_s / 2
 
 

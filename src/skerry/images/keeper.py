@@ -195,9 +195,13 @@ class Keeper:
         return name not in self._shelf.files or self._is_wanted(name)
 
     async def _require_kept_elsewhere(self, name: str) -> None:
-        homes, image = self._homes, self._homes.local.get(Image, image_id_of(name))
-        if not (image and image.file and image.file == self._shelf.files.get(name)):
-            return
+        image = self._homes.local.get(Image, image_id_of(name))
+        if image and image.file and image.file == self._shelf.files.get(name):
+            await self._require_at_keepers(image)
+
+    async def _require_at_keepers(self, image: Image) -> None:
+        assert image.file is not None
+        homes, name = self._homes, image.file.name
 
         async def ask(node: str) -> str:
             if not await homes.rpc.call(node, IS_WHOLE, name, CALL_TIMEOUT_S):
@@ -212,10 +216,15 @@ class Keeper:
             await first_answer([partial(ask, node) for node in nodes], CALL_TIMEOUT_S)
 
     async def _choose_keepers(self, image: Image) -> bool:
-        if settling.keepers_for(self._homes.topology, image) == image.keepers:
-            return True
+        homes = self._homes
         with suppress(SkerryError):
-            await settling.choose_keepers(self._homes, image)
+            if settling.keepers_for_now(homes.topology, image) != image.keepers:
+                await settling.choose_keepers(homes, image)
+            elif homes.site in {*image.keepers} - {*settling.keepers_for(homes.topology, image)}:
+                await self._require_at_keepers(image)
+                await settling.leave_keepers(homes, image)
+            else:
+                return True
         return False
 
     async def _keep(self, file: ImageFile) -> None:

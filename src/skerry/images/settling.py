@@ -44,6 +44,7 @@ class Ending(msgspec.Struct, frozen=True, array_like=True):
 # A file that is refused ends its upload too, so that refusal is a result.
 _END = Procedure[Ending, PackedError | None]("images.end_upload", Ending, PackedError | None)
 _KEEP = Procedure[str, None]("images.choose_keepers", str, None)
+_LEAVE = Procedure[str, None]("images.leave_keepers", str, None)
 ADD_KEEPERS = Procedure[tuple[str, list[str]], None](
     "images.add_keepers", tuple[str, list[str]], None
 )
@@ -64,6 +65,11 @@ def may_keep_alone(topology: Topology, site: str) -> bool:
 
 async def choose_keepers(homes: Homes, image: Image) -> None:
     await homes.write(home_of(homes.topology, image.id).name, _KEEP, image.id)
+
+
+async def leave_keepers(homes: Homes, image: Image) -> None:
+    """For a hub that has seen the file at each of `keepers_for`."""
+    await homes.write(home_of(homes.topology, image.id).name, _LEAVE, image.id)
 
 
 def living_sites(topology: Topology, image: Image) -> list[str]:
@@ -88,10 +94,18 @@ def keepers_for(topology: Topology, image: Image) -> tuple[str, ...]:
     return tuple(dict.fromkeys(kept + living))[:count] or image.keepers
 
 
+def keepers_for_now(topology: Topology, image: Image) -> tuple[str, ...]:
+    """With the hubs that have yet to pass the file on, and may be the only ones that have it."""
+    sites = filter(None, map(topology.find, image.keepers))
+    hubs = (site.name for site in sites if site.parent and not site.retired)
+    return tuple(dict.fromkeys((*keepers_for(topology, image), *hubs)))
+
+
 def serve_settling(homes: Homes) -> None:
     homes.serve_read(_CAN_END, lambda *_: None, site_nodes)
     homes.serve_write(_END, partial(_end, homes), site_nodes)
     homes.serve_write(_KEEP, partial(_keep, homes), site_nodes)
+    homes.serve_write(_LEAVE, partial(_leave, homes), site_nodes)
     homes.serve_write(ADD_KEEPERS, partial(_add_keepers, homes), operators)
     uploads = LocalIndex(homes, Image, lambda image: image.upload.site if image.upload else None)
     homes.while_leading(partial(_end_retired_sites_uploads, homes, uploads))
@@ -146,7 +160,8 @@ def _end(homes: Homes, tx: Transaction, ending: Ending) -> PackedError | None:
             if not (spares or (ending.spare == "" and may_keep_alone(homes.topology, upload.site))):
                 raise Unavailable("No second site has the data yet.")
             readers = None if is_shared(image) else ()
-            ended = replace(stored, keepers=keepers_for(homes.topology, stored), readers=readers)
+            keepers = keepers_for_now(homes.topology, stored)
+            ended = replace(stored, keepers=keepers, readers=readers)
     store_image(homes, tx, image.id, None if upload.server_id and not ended.file else ended)
     return refusal
 
@@ -157,7 +172,14 @@ def _keep(homes: Homes, tx: Transaction, image_id: str) -> None:
     # A restore can take the record back to keepers that have since handed the file to this site.
     is_orphan = image.file is not None and not living_sites(homes.topology, image)
     held = replace(image, keepers=(tx.peer.site,)) if is_orphan else image
-    if (keepers := keepers_for(homes.topology, held)) != image.keepers:
+    if (keepers := keepers_for_now(homes.topology, held)) != image.keepers:
+        store_image(homes, tx, image.id, replace(image, keepers=keepers))
+
+
+def _leave(homes: Homes, tx: Transaction, image_id: str) -> None:
+    image, site = own_image(homes, tx, image_id), tx.peer.site
+    if image and site in image.keepers and site not in keepers_for(homes.topology, image):
+        keepers = tuple(name for name in image.keepers if name != site)
         store_image(homes, tx, image.id, replace(image, keepers=keepers))
 
 

@@ -10,6 +10,7 @@ from skerry.monitoring.health import health_of
 from skerry.monitoring.reports import GroupReport
 from skerry.runtime.release import FORMAT
 from skerry.store.interface import Status, left_behind
+from skerry.store.messages import node_of
 
 MAX_FEED_SILENCE_S = 5.0
 MAX_REPLICA_LAG = 10_000
@@ -147,7 +148,7 @@ def group_troubles(group: str, report: GroupReport) -> Iterator[Trouble]:
 def _done_by_itself(report: GroupReport, status: Status) -> Iterator[Trouble]:
     """Each is shown for as long as the fault that called for it lasts."""
     if status.resumed_by and (
-        silent := [name for name in status.voters if name not in report.heard]
+        silent := [name for name in status.voters if not (name in report.heard or node_of(name))]
     ):
         proof = "its clean stop" if status.resumed_by == "clean_stop" else "its witnesses"
         message = (
