@@ -17,10 +17,10 @@ def test_a_snapshot_is_refused_until_the_hosts_agent_is_upgraded(fleet, monkeypa
     def greet_as_0_6_0(**fields):
         return replace(Greeting(**fields), has_serial=False, format=0)
 
-    server_id = fleet.tenant.boot(site="site-001")
     with monkeypatch.context() as patch:
         patch.setattr(agent, "Greeting", greet_as_0_6_0)
         restart_agent(fleet)
+        server_id = fleet.tenant.boot(site="site-001")
         assert b"older release" in snapshot(fleet.tenant, server_id).expect(503).body
     assert own_images(fleet.tenant) == []
     restart_agent(fleet)
