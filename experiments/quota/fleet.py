@@ -79,7 +79,7 @@ class Fleet:
         if not self.costs.relays or source.region == target.region:
             return [sender, receiver]
         doors = self._mesh_of(source.region).region_doors_to(target.region)
-        relays = [self._topology.member(door).site for door in doors if door]
+        relays = [self._topology.member(door).site for door, *_ in doors if door]
         return list(dict.fromkeys((sender, *relays, receiver)))
 
     def transit_s(self, way: list[str], is_urgent: bool, chance: Callable[[], float]) -> float:

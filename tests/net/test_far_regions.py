@@ -16,6 +16,7 @@ from skerry.net.routes import (
 )
 from skerry.net.rpc import HEDGE_AFTER_S, Rpc, any_node
 from skerry.net.topology import Group, Identity, Member, Topology
+from skerry.recovery.deposits.trustee import STORE
 from skerry.runtime.errors import Forbidden, SkerryError, Unavailable
 from tests.net.test_routes import WHO
 
@@ -111,6 +112,29 @@ def test_a_link_around_a_lost_door_lasts_only_while_it_is_used(world, nodes):
     assert not far_links(nodes)
 
 
+@pytest.mark.parametrize(("door", "spares"), [("r/1", ("r/2", "s/1")), ("s/1", ("r/1", "s/2"))])
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_another_member_stands_in_for_a_lost_door(world, nodes, door, spares, fault):
+    world.run_for(STARTING_S)
+    getattr(nodes[door], fault)()
+    for _ in range(2):
+        ask(nodes, "a/1", "b/1")
+        world.run_for(STRAY_IDLE_S + 5)
+    assert ask(nodes, "a/1", "b/1") == "a/1"
+    assert spares in far_links(nodes) and ("a/1", "b/1") not in far_links(nodes)
+
+
+def test_a_cut_site_is_dialled_once_for_a_call_and_not_again_and_again(world, nodes):
+    world.internet.partition(["a/1"], ["b/1"])
+    dialer, dialled = nodes["a/1"].program._dialer, []
+    connect = dialer._connect
+    dialer._connect = lambda target: dialled.append(target) or connect(target)
+    with pytest.raises(SkerryError):
+        nodes["a/1"].run(nodes["a/1"].program.call("b/1", WHO, None, 8))
+    world.run_for(30)
+    assert dialled == ["b/1"]
+
+
 @pytest.mark.parametrize("fault", ["kill", "pause"])
 def test_callers_seldom_dial_a_member_that_its_own_regions_door_cannot_reach(world, nodes, fault):
     getattr(nodes["b/1"], fault)()
@@ -191,3 +215,12 @@ def test_a_fleet_launches_and_lists_across_far_regions(make_fleet):
     made = {tenant.boot(site=site) for site in ("site-002", "site-005", "site-009")}
     tenant.launch(site="site-006").expect(403)
     assert {row["id"] for row in tenant.list().expect(200).json["servers"]} == made
+
+
+def test_a_region_deposits_over_links_of_its_own(make_fleet):
+    fleet, frames = make_fleet(sites=9, regions=3, replicas=1), []
+    fleet.world.run_for(30)
+    fleet.world.internet.tap = lambda _sender, _receiver, frame: frames.append(frame)
+    fleet.new_tenant("deposited")
+    deposits = [frame for frame in frames if STORE.name.encode() in frame]
+    assert deposits and not any(FROM_AFAR.name.encode() in frame for frame in deposits)

@@ -4,8 +4,9 @@ import pytest
 import zstandard
 
 from skerry.net import channel, packing
-from skerry.net.channel import CALL, PACK, encode
+from skerry.net.channel import CALL, MESSAGE, PACK, SQUEEZED, encode
 from skerry.net.rpc import any_node
+from skerry.runtime.release import V0_8
 from tests.net.test_posts import NOTE
 from tests.net.test_twins import ECHO, links, nodes, time_a_call
 
@@ -82,7 +83,7 @@ def test_a_flood_is_cut_into_packs_that_its_peer_accepts(world, nodes):
 
 def test_a_peer_that_has_not_greeted_is_sent_no_pack(world, nodes, monkeypatch):
     """As one of 0.4.0, which would drop it."""
-    monkeypatch.setattr(channel.Channel, "start", lambda c, _: c.link.start(c._receive, c.close))
+    monkeypatch.setattr(channel.Channel, "start", lambda c, *_: c.link.start(c._receive, c.close))
     world.internet.reset_links("a/1")
     world.run_for(10)
     assert len(send_burst(world, nodes)[1]) == 2 * BURST
@@ -99,3 +100,39 @@ def test_a_malformed_pack_closes_only_its_link(world, nodes, body):
     world.run_for(0.1)
     assert link.closed
     time_a_call(nodes)
+
+
+def send_text(world, nodes, text):
+    """Returns the frame that carried it."""
+    frames, arrivals = [], []
+    nodes["b/1"].program.receive(NOTE, lambda _, note: arrivals.append(note), any_node)
+    world.internet.tap = lambda _sender, _receiver, frame: frames.append(frame)
+    nodes["a/1"].call(nodes["a/1"].program.send, "b/1", NOTE, text)
+    world.run_for(0.5)
+    assert arrivals == [text]
+    return frames[0]
+
+
+def test_a_large_message_crosses_the_wan_compressed(world, nodes):
+    frame = send_text(world, nodes, "a row " * 100_000)
+    assert frame[1] == SQUEEZED and len(frame) < 1000
+
+
+@pytest.mark.parametrize("size", [1000, packing.MAX_SQUEEZED_BYTES])
+def test_a_small_or_huge_message_goes_as_it_is(world, nodes, size):
+    assert send_text(world, nodes, "x" * size)[1] == MESSAGE
+
+
+def test_a_peer_of_0_8_is_sent_nothing_that_it_would_drop(world, nodes, monkeypatch):
+    monkeypatch.setattr(channel, "FORMAT", V0_8)
+    world.internet.reset_links("a/1")
+    world.run_for(10)
+    assert send_text(world, nodes, "a row " * 10_000)[1] == MESSAGE
+
+
+def test_a_message_that_would_swell_without_bound_closes_its_link(world, nodes):
+    link = links(nodes, "a/1", "b/1")[0]
+    frame = encode((MESSAGE, 0, NOTE.name, "x" * packing.MAX_SQUEEZED_BYTES))
+    nodes["a/1"].call(link.send, encode((SQUEEZED, 0, "", zstandard.compress(frame))))
+    world.run_for(0.1)
+    assert link.closed

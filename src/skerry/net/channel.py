@@ -18,7 +18,7 @@ import msgspec
 
 from skerry.net.link import MAX_FRAME_BYTES, Link
 from skerry.net.link_clock import LinkClock, Seconds, Term
-from skerry.net.packing import Packer, unpack
+from skerry.net.packing import MAX_PACKED_FRAME_BYTES, Packer, expanded, squeezed, unpack
 from skerry.net.page_window import PageWindow
 from skerry.net.topology import Identity
 from skerry.runtime import Clock
@@ -31,14 +31,14 @@ from skerry.runtime.errors import (
     TooLarge,
     Unavailable,
 )
-from skerry.runtime.release import FORMAT
+from skerry.runtime.release import FORMAT, V0_9
 
 Request = TypeVar("Request")
 Reply = TypeVar("Reply")
 
 Payer = tuple[Annotated[str, msgspec.Meta(max_length=255)], bool]
 
-CALL, REPLY, ERROR, MESSAGE, PROBE, ALIVE, CLOCK, PACK = range(8)
+CALL, REPLY, ERROR, MESSAGE, PROBE, ALIVE, CLOCK, PACK, SQUEEZED = range(9)
 MAX_BACKLOG_BYTES = 32 << 20
 # Larger frames are sent once. TCP mends a loss sooner when more packets follow it.
 MAX_TWIN_BYTES = 8192
@@ -101,7 +101,7 @@ class Envelope(msgspec.Struct, array_like=True, gc=False):
     origin: Identity | None = None
     # The project that the call is charged to, and whether it serves a delete.
     payer: Payer | None = None
-    # Of a call: the latest that its sender's release knows.
+    # Of a call or a clock's reading: the latest that its sender's release knows.
     format: int = 0
 
 
@@ -233,12 +233,16 @@ class Channel:
         self.round_trip_s = self._heard_at - link.began_at
         self._probed_at: float | None = None
         self._packer: Packer | None = None
+        # A message is compressed if it crosses the WAN to a peer that can read that.
+        self._crosses_wan = self._may_squeeze = False
         # Only between sites.
         self.pages: PageWindow | None = None
         self.large_frames_at: deque[float] = deque(maxlen=2)
 
-    def start(self, is_far: bool = False) -> None:
+    def start(self, is_far: bool = False, crosses_wan: bool = False) -> None:
         self.link.start(self._receive, self.close)
+        if crosses_wan:
+            self._crosses_wan, self._link_clock.tell_at = True, self._heard_at
         self._tell_if_due(self._heard_at)
         if is_far:
             self._probed_at = self._heard_at
@@ -274,7 +278,10 @@ class Channel:
             if self._probe_at == math.inf:
                 self.check_at = now = self._clock.monotonic()
                 self._probe_at = now + PATIENCE_S
-            self.link.send(encode((MESSAGE, 0, name, body)))
+            frame = encode((MESSAGE, 0, name, body))
+            if self._may_squeeze and len(frame) > MAX_PACKED_FRAME_BYTES:
+                frame = squeezed(frame, SQUEEZED)
+            self.link.send(frame)
 
     def answer(self, frame: bytes) -> None:
         if self.link.backlog_bytes > 2 * MAX_BACKLOG_BYTES:
@@ -351,7 +358,8 @@ class Channel:
 
     def _tell_if_due(self, now: float) -> None:
         if now >= self._link_clock.tell_at:
-            self.link.send(encode((CLOCK, 0, "", self._link_clock.tell(now))))
+            reading = msgspec.Raw(encode(self._link_clock.tell(now)))
+            self.link.send(encode(Envelope(CLOCK, 0, "", reading, format=FORMAT)))
 
     def _end_calls(self, reason: str) -> None:
         self._on_change(self)
@@ -368,9 +376,9 @@ class Channel:
         del self.calls[call.id]
         call.give_up_if_unheld("answered only one copy of the request")
 
-    def _receive_pack(self, body: msgspec.Raw) -> None:
+    def _receive_pack(self, kind: int, body: msgspec.Raw) -> None:
         try:
-            frames = unpack(body)
+            frames = unpack(body) if kind == PACK else [expanded(body)]
         except MALFORMED:
             return self.close()
         for frame in frames:
@@ -380,7 +388,7 @@ class Channel:
     def _receive(self, frame: bytes, is_packed: bool = False) -> None:
         self._heard_at = now = self._clock.monotonic()
         self._doubt_at = self._probe_at = self._dead_at = math.inf
-        if len(frame) > LARGE_FRAME_BYTES:
+        if len(frame) > LARGE_FRAME_BYTES and not is_packed:
             self.large_frames_at.append(now)
         if self.is_set_aside:
             self.is_set_aside = False
@@ -416,6 +424,7 @@ class Channel:
             except (*MALFORMED, TypeError) as error:
                 call.give_up(f"sent an answer that this version cannot read ({error})")
         elif kind == CLOCK:
+            self._may_squeeze = self._crosses_wan and envelope.format >= V0_9
             with suppress(*MALFORMED):
                 link_clock.hear(_decode_seconds(envelope.body), now)
         elif kind == PROBE:
@@ -433,5 +442,5 @@ class Channel:
                 self.pages = PageWindow(*ends, self.round_trip_s)
             link_clock.note_trip(self.round_trip_s, now)
             self._tell_if_due(now)
-        elif kind == PACK and not is_packed:
-            self._receive_pack(envelope.body)
+        elif kind in (PACK, SQUEEZED) and not is_packed:
+            self._receive_pack(kind, envelope.body)

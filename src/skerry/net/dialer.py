@@ -43,8 +43,10 @@ MIN_BACKOFF_S = 0.05
 REDIAL_FOR_S = 20.0
 # Handshakes that nobody waits for. They join 300 sites in a minute, for 3% of a core a site.
 BACKGROUND_DIALS_A_CHECK = 2
-# A large fleet's link that is not in the map closes once it has been idle for this long.
+# In a large fleet, a site's link that is not in the map closes once it has been idle for this long.
 STRAY_IDLE_S = 20.0
+# It is dialled again only while it is wanted, since the whole fleet may be calling a cut site.
+REDIAL_STRAY_FOR_S = 2.0
 MAX_WAITING_CALLS = 4096
 MAX_WAITING_MESSAGES = 8
 log = logging.getLogger(__name__)
@@ -164,10 +166,14 @@ class Dialer:
             return turn_away(link, self._topology)
         channel = Channel(link, self._runtime.clock, self._on_request, self._note_change)
         channel.is_own, self._channels[channel] = is_own, None
-        if is_own and self._is_stray(link.peer.name):
+        roles, me = {link.peer.role, self._network.identity.role}, self._network.identity
+        # A region's serve all of its sites.
+        if is_own and me.role == "site" and self._is_stray(link.peer.name):
             channel.idle_close_s = STRAY_IDLE_S
         self._runtime.counts["connections_opened"] += 1
-        channel.start(self._is_far(link.peer))
+        crosses_wan = link.peer.site != me.site and roles <= {"site", "region"}
+        # Regions' links to each other are busy.
+        channel.start(crosses_wan and "site" in roles, crosses_wan)
         if link.peer.role in ("site", "region"):
             self._use(channel)
 
@@ -186,11 +192,6 @@ class Dialer:
     def close(self) -> None:
         for channel in list(self._channels):
             channel.close()
-
-    def _is_far(self, peer: Identity) -> bool:
-        """Between a site's node and a node elsewhere. Regions' links to each other are busy."""
-        me = self._network.identity
-        return peer.site != me.site and {peer.role, me.role} in ({"site"}, {"site", "region"})
 
     def _send_twice(self, call: Call[Any], channels: list[Channel]) -> bool:
         is_near = channels[0].peer.site == self._network.identity.site
@@ -261,7 +262,8 @@ class Dialer:
     def _is_wanted(self, target: str, dial: _Dial) -> bool:
         if self._dials.get(target) is not dial:
             return False
-        is_recent = self._runtime.clock.monotonic() - dial.wanted_at <= REDIAL_FOR_S
+        for_s = REDIAL_STRAY_FOR_S if self._is_stray(target) else REDIAL_FOR_S
+        is_recent = self._runtime.clock.monotonic() - dial.wanted_at <= for_s
         return is_recent or not all(call.answer.done() for call in dial.calls)
 
     def _is_budgeted(self, target: str) -> bool:

@@ -18,6 +18,7 @@ from skerry.net.topology import Group, IndexPart, Topology, group_of
 MAX_PEERS = 500
 # In a large fleet, a site with fewer nodes is joined to no other, and calls through its region.
 FEWEST_DOORS = 3
+NO_DOORS = [""], [""]
 
 
 class Mesh:
@@ -26,6 +27,7 @@ class Mesh:
     def __init__(self, name: str, topology: Topology) -> None:
         self._name, self._topology = name, topology
         self._relays: dict[str, list[str]] = {}
+        self._region_doors: dict[str, tuple[list[str], list[str]]] = {}
 
     @cached_property
     def _home(self) -> Group:
@@ -37,14 +39,16 @@ class Mesh:
             return "", ""
         if self.is_large and min(len(site.members), len(self._home.members)) < FEWEST_DOORS:
             return "", ""
-        return _door(self._home, site), _door(site, self._home)
+        return _doors(self._home, site)[0], _doors(site, self._home)[0]
 
-    def region_doors_to(self, region_name: str) -> tuple[str, str]:
-        """This region's door and a far one's. Both are empty if that region is near."""
-        own, far = map(self._topology.find, (self._home.region, region_name))
-        if not (own and far and self._is_far(region_name)):
-            return "", ""
-        return _door(own, far), _door(far, own)
+    def region_doors_to(self, region_name: str) -> tuple[list[str], list[str]]:
+        """This region's door and a far one's, each before its spares. Nameless for a near one."""
+        if region_name not in self._region_doors:
+            own, far = map(self._topology.find, (self._home.region, region_name))
+            if not (own and far and self._is_far(region_name)):
+                return NO_DOORS
+            self._region_doors[region_name] = _doors(own, far), _doors(far, own)
+        return self._region_doors[region_name]
 
     def may_add_link(self, name: str) -> bool:
         """For speed alone. An index node of another region dials no twin of its own."""
@@ -77,7 +81,7 @@ class Mesh:
             far = (self.region_doors_to(region.name) for region in topology.regions())
             return [
                 *(member.name for site in sites for member in site.members),
-                *(theirs for ours, theirs in far if ours == self._name and theirs),
+                *(theirs[0] for ours, theirs in far if ours[0] == self._name and theirs[0]),
             ]
         sites = [s for s in topology.sites() if s is not home and not self._is_far(s.region)]
         sites.sort(key=lambda site: topology.distance_ms(home.name, site.name))
@@ -116,6 +120,8 @@ class Mesh:
         return len(sites) + 2 * nodes_a_site * len(regions) > MAX_PEERS
 
 
-def _door(group: Group, toward: Group) -> str:
+def _doors(group: Group, toward: Group) -> list[str]:
     members = [member for member in group.members if not member.keeps_index] or group.members
-    return members[toward.number % len(members)].name if members else ""
+    names = [member.name for member in members] or [""]
+    first = toward.number % len(names)
+    return names[first:] + names[:first]

@@ -3,6 +3,9 @@
 TCP counts packets, however small. A link that has been quiet may have ten on their way, or as few
 as two if it has lost some, and the rest wait a whole round trip. So a burst's frames wait a few
 milliseconds for each other, and leave compressed together (see journal/design/quiet-links.md).
+
+A large message between sites is compressed by itself. Most are a group's replicated rows, which
+shrink to a fifth (journal/design/cheaper-projects.md).
 """
 
 import asyncio
@@ -24,6 +27,8 @@ SETTLED_AFTER_S = 2.0
 # A larger frame fills its own packets.
 MAX_PACKED_FRAME_BYTES = 4096
 MAX_PACK_BYTES = 1 << 16
+# It holds a batch of replicated entries.
+MAX_SQUEEZED_BYTES = 2 << 20
 
 _compress = zstandard.ZstdCompressor(1).compress
 _decompress = zstandard.ZstdDecompressor().decompress
@@ -83,10 +88,21 @@ class Packer:
 
 def unpack(body: msgspec.Raw) -> list[bytes]:
     """Raises msgspec.DecodeError, also for a pack that would be too large."""
+    return _decode_frames(expanded(body, MAX_PACK_BYTES))
+
+
+def squeezed(frame: bytes, kind: int) -> bytes:
+    """A frame of that `kind` which holds this one, if that is shorter."""
+    if len(frame) > MAX_SQUEEZED_BYTES:
+        return frame
+    return min(frame, msgspec.msgpack.encode((kind, 0, "", _compress(frame))), key=len)
+
+
+def expanded(body: msgspec.Raw, most_bytes: int = MAX_SQUEEZED_BYTES) -> bytes:
     packed = msgspec.msgpack.decode(body, type=bytes)
     try:
-        if not 0 <= zstandard.frame_content_size(packed) <= MAX_PACK_BYTES:
+        if not 0 <= zstandard.frame_content_size(packed) <= most_bytes:
             raise msgspec.DecodeError("The pack is too large.")
-        return _decode_frames(_decompress(packed))
+        return _decompress(packed)
     except zstandard.ZstdError as error:
         raise msgspec.DecodeError(str(error)) from None

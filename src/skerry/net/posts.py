@@ -25,6 +25,8 @@ from skerry.runtime.workers import Workers
 
 MAX_WITHOUT_RECEIPT = 4096
 DELIVER_WITHIN_S = 1.8 * PATIENCE_S
+# A look at a far group that is out of reach costs two regions' doors a call for each member.
+LOOK_FAR_EVERY_S = 4 * DOUBT_S
 
 
 class Letter(msgspec.Struct, array_like=True, gc=False):
@@ -119,7 +121,7 @@ class Posts:
     async def _watch(self, group: str) -> None:
         now = self._runtime.clock.monotonic
         while group in self._wanted_at and now() - self._wanted_at[group] < REDIAL_FOR_S:
-            await asyncio.sleep(DOUBT_S)
+            await asyncio.sleep(LOOK_FAR_EVERY_S if self._routes.is_far(group) else DOUBT_S)
             await self._reaches(group, NO_NEWS, "", False)
         self._wanted_at.pop(group, None)
         del self._watches[group]

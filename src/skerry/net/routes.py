@@ -2,20 +2,22 @@
 
 That carrier is this site's door to the member's site, which costs a hop inside the site, or else a
 member of the target's region. To a far region, it is this region's door, which passes the call to
-that region's. A call waits for a handshake only if none of those is answering.
+that region's. Another member of either region stands in for a door that does not answer.
+A call waits for a handshake only if none of those is answering.
 """
 
 import math
 from collections import Counter
 from collections.abc import Callable, Container
 from functools import lru_cache
+from itertools import chain
 from typing import Annotated, Any
 
 import msgspec
 
 from skerry.net.channel import Method
 from skerry.net.dialer import Dialer, Health
-from skerry.net.mesh import Mesh
+from skerry.net.mesh import NO_DOORS, Mesh
 from skerry.net.slow_members import SlowMembers
 from skerry.net.topology import Group, Identity, Topology, group_of
 from skerry.runtime import Runtime
@@ -96,7 +98,7 @@ class Routes:
         if health is Health.UNLINKED and (site := self.far_site_of(member)):
             return 1 if self._door_to(site, member) else 2
         if health is Health.UNLINKED and self._me.role in ("site", "region"):
-            return 2 + (self.region_doors_to(member)[1] != member)
+            return 2 + (self._region_doors_to(member)[1][0] != member)
         return 2 + health
 
     def next_hop(self, member: str, shunned: Container[str]) -> str:
@@ -104,15 +106,18 @@ class Routes:
         dialer = self._dialer
         if member in dialer.open or self._me.role not in ("site", "region"):
             return member
-        site, door = self.far_site_of(member), self.region_doors_to(member)[0]
+        site, door = self.far_site_of(member), self.own_door_to(member)
         if site or door:
             self.note_detour(member)
         if site and (own_door := self._door_to(site, member)) and own_door not in shunned:
             return own_door
-        # This node is itself the door, so the far region's carries it.
-        door = self.region_doors_to(member)[1] if door == self._me.name else door
-        if door and door not in shunned and self.is_passable(door) and self.may_use_doors():
-            return door
+        # A call has two tries at a member, and its second must depend on no door.
+        is_shunned = shunned and any(d in shunned for d in chain(*self._region_doors_to(member)))
+        if door and not is_shunned and self.may_use_doors():
+            # If this node is itself the door, the far region's carries it.
+            hop = self.far_door_to(member) if door == self._me.name else door
+            if hop and self._is_passable(hop):
+                return hop
         if site is None:
             return member
         relays = self._mesh.relays_in(site.region)
@@ -129,7 +134,7 @@ class Routes:
         # With no link to a relay, this call is no quicker through one.
         return member if dialer.is_dialling(member) or self._retries.take() else relay
 
-    def is_passable(self, door: str) -> bool:
+    def _is_passable(self, door: str) -> bool:
         """A link that is yet to be opened is waited for, or a whole fleet would dial around it."""
         health = self._dialer.health(door)
         return health is Health.SOUND or (
@@ -149,9 +154,35 @@ class Routes:
                 return links[relay][0].round_trip_s + WITHIN_REGION_S
         return math.inf
 
-    def region_doors_to(self, member: str) -> tuple[str, str]:
+    def is_far(self, group: str) -> bool:
+        found = self._topology.find(group)
+        return bool(found and self._mesh.region_doors_to(found.region)[0][0])
+
+    def own_door_to(self, member: str) -> str:
+        """Of this node's region. It is empty unless that member's is far."""
+        ours = self._region_doors_to(member)[0]
+        for door in ours:
+            if door in ("", self._me.name) or self._is_passable(door):
+                return door
+        return ours[0]
+
+    def far_door_to(self, member: str) -> str:
+        """At a door. With none that answers, it dials another for the calls that will follow."""
+        (usual, *_), theirs = self._region_doors_to(member)
+        health = self._dialer.health
+        if self._is_passable(theirs[0]):
+            return theirs[0]
+        if sound := [door for door in theirs if health(door) is Health.SOUND]:
+            return sound[0]
+        # The usual door is dialling its counterpart already.
+        others = theirs[usual == self._me.name :]
+        if spares := [door for door in others if door and health(door) is Health.UNLINKED]:
+            self._dialer.dial(spares[0])
+        return ""
+
+    def _region_doors_to(self, member: str) -> tuple[list[str], list[str]]:
         group = self._topology.find(group_of(member))
-        return self._mesh.region_doors_to(group.region) if group else ("", "")
+        return self._mesh.region_doors_to(group.region) if group else NO_DOORS
 
     def note_detour(self, member: str) -> None:
         if (now := self._clock.monotonic()) > self._counting_until:

@@ -114,6 +114,8 @@ class Rpc(Server):
         self.is_alone: Callable[[], bool] = lambda: False
         # The member through which another of this group is reached just now, if not directly.
         self.carrier_for: Callable[[str], str | None] = lambda _: None
+        # Whether this node calls that group without end, as with a method that `is_steady`.
+        self.calls_steadily: Callable[[str], bool] = lambda _: False
         if any_node(self.identity):
             runtime.charges.is_short_handed = self._lacks_a_member
             self.serve(GO_AROUND, self._carry_call_around, self.own_group)
@@ -222,7 +224,7 @@ class Rpc(Server):
         """Like `call`, for a caller that may give up early. It must `forget` the call."""
         # It has one attempt, so it must not depend on two regions' doors.
         is_direct = member in self._dialer.open or not any_node(self.identity)
-        doors = () if is_direct else self._routes.region_doors_to(member)
+        doors = () if is_direct else (self._routes.own_door_to(member),)
         call = self._start(member, method, request, timeout_s, deadline, doors)
         call.arm_timeout()
         return call
@@ -371,12 +373,13 @@ class Rpc(Server):
             carrier = GO_AROUND if around else PASS_ON if is_neighbour else RELAY
             call.name, call.next_hop = carrier.name, hop
             call.request = Relayed(member, method.name, Raw(encode(request)), timeout_s, is_urgent)
-            ours, theirs = self._routes.region_doors_to(member)
-            if method.is_steady and self.identity.role == "region":
+            door = self._routes.own_door_to(member)
+            is_steady = method.is_steady or self.calls_steadily(group_of(member))
+            if is_steady and self.identity.role == "region":
                 self._dialer.dial(member)
-            if hop == ours:
+            if hop == door:
                 call.name = SEND_FAR.name
-            elif (self.name, hop) == (ours, theirs):
+            elif self.name == door:
                 call.name, call.request = FROM_AFAR.name, (self.identity, call.request)
         self._dialer.call(call)
         return call
@@ -416,10 +419,11 @@ class Rpc(Server):
         """Only over a link that is sound, so that the caller can soon try another way."""
         if self._region_of(peer.name) != self.group:
             raise self._misplaced(peer, f"{peer.name} is not in {self.group}.")
-        door = self._routes.region_doors_to(call.target)[1]
-        if call.target in self.topology.names_in(group_of(door)) and self.is_connected(call.target):
-            door = call.target
-        if not (door and self._routes.is_passable(door)):
+        target, routes = call.target, self._routes
+        is_in_region = self._region_of(target) == group_of(target)
+        is_linked = is_in_region and self._dialer.health(target) is Health.SOUND
+        door = target if is_linked else routes.far_door_to(target)
+        if not (door and routes.is_far(group_of(target))):
             raise Unavailable(f"{self.name} has no sound link to the region of {call.target}.")
         self.runtime.counts["calls_relayed"] += 1
         return await self._carry(replace(call, target=door), FROM_AFAR, (peer, call))
@@ -463,7 +467,7 @@ class Rpc(Server):
 
     async def _deliver(self, _hub: Identity, call: Delivered) -> Any:
         origin = call.origin
-        is_far = any_node(origin) and self._routes.region_doors_to(origin.name)[0]
+        is_far = any_node(origin) and self._routes.is_far(group_of(origin.name))
         is_between_sites = origin.role == self.identity.role == "site" and origin.site != self.site
         if not (is_far or is_between_sites):
             raise self._misplaced(

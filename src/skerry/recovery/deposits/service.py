@@ -87,6 +87,7 @@ class Deposits:
         self._tickets = count()
         self._news = asyncio.Event()
         homes.serve_write(_OBSTACLE, lambda *_: self._obstacle(failures=1), any_node)
+        homes.rpc.calls_steadily = lambda site: site in self._senders
         homes.topology.watch(lambda _: self._news.set())
         homes.watch(Recovery, lambda _: self._wake_senders())
         homes.while_leading(self._lead)
