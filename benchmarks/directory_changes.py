@@ -1,10 +1,10 @@
 """What sites and regions spend while projects are made at a steady rate.
 
-    python -m benchmarks.directory_changes --regions 25 --rate 100
+    python -m benchmarks.directory_changes --regions 250 --rate 100
 
-A project is four changes: itself, a user, a role and its limit. They are written straight into
-their homes' logs, which leaves out the endpoint. The fleet is the production code in the simulator,
-so times are of warm caches, without sockets or disks. Each group has one node.
+Each project is made through the API as `skerry bench` makes it: itself, a role and its limit. The
+fleet is the production code in the simulator, linked as a large one is, with no sockets or disks.
+One region has five nodes, seven sites and a hub. Each other has one node and one site.
 """
 
 import argparse
@@ -12,90 +12,100 @@ import gc
 import random
 import time
 from collections import Counter, defaultdict
+from dataclasses import dataclass
 from functools import partial
-from statistics import median
 from unittest.mock import patch
+
+from msgspec.structs import replace
 
 from simulation.fleet import Fleet, Layout
 from simulation.world import World
 from simulation.world.loop import Loop
-from skerry.directory import log
-from skerry.directory.placement import home_of
-from skerry.mapper import replace
-from skerry.models.directory import Grant, Project, SecretHash, User
-from skerry.models.quota import DEFAULT_LIMIT
-from skerry.models.recovery import Trustees
-from skerry.net.topology import group_of
+from skerry.models.directory import Grant
+from skerry.net import mesh
 
-STEP_S = 0.1
+SITES_A_REGION = 7
 
 
-def changes_of(chance):
-    project_id, user_id = (chance.randbytes(16).hex() for _ in range(2))
-    name = f"tenant-{chance.getrandbits(40)}"
-    project = Project(id=project_id, name=name, limit=DEFAULT_LIMIT)
-    password = SecretHash(14, *map(chance.randbytes, (16, 32, 32)))
-    yield project
-    yield User(id=user_id, name=name, password=password)
-    yield Grant(project_id=project_id, user_id=user_id, roles=("member",))
-    yield replace(project, description="its limit")
+@dataclass(frozen=True)
+class OneWholeRegion(Layout):
+    def groups(self):
+        groups = super().groups()
+        last = f"region-{self.regions:02}"
+        firsts = (g for g in groups if g.kind == "region" or g.number % SITES_A_REGION == 1)
+        others = [replace(g, members=g.members[:1]) for g in firsts if g.region != last]
+        return others + [group for group in groups if group.region == last]
 
 
-def append(origin, records, tx):
-    for each in records:
-        log.append(tx, origin, type(each), log.key_of(each), each)
+def make_project(fleet, chance, user_id, made):
+    admin, projects = fleet.admin.at(chance.choice(fleet.sites)), "/identity/v3/projects"
+
+    def grant(call):
+        its_id = call.result().expect(201).json["project"]["id"]
+        role = admin.begin("PUT", f"{projects}/{its_id}/users/{user_id}/roles/member")
+        role.then(partial(set_limit, its_id))
+
+    def set_limit(its_id, call):
+        call.result().expect(204)
+        limits = {"quota_set": {"instances": chance.randrange(99), "cores": chance.randrange(999)}}
+        limit = admin.begin("PUT", f"/compute/v2.1/os-quota-sets/{its_id}", limits)
+        limit.then(lambda call: made.append(call.result().expect(200)))
+
+    body = {"project": {"name": f"tenant-{chance.getrandbits(40)}"}}
+    admin.begin("POST", projects, body).then(grant)
 
 
-def spend(fleet, chance, rate, seconds):
-    """By group, its CPU ms and the kB that it received, each second."""
-    topology, cpu_ms, received_kb = fleet.operator.program.topology, Counter(), Counter()
+def spend(fleet, make, rate, seconds):
+    """By process, what it spent each second. Bytes are those that it got from other sites."""
+    spent, world = defaultdict(Counter), fleet.world
 
     def run(loop, ready, run=Loop.run):
         began = time.thread_time()
         run(loop, ready)
-        cpu_ms[loop.owner.split("/")[0]] += (time.thread_time() - began) * 1000 / seconds
+        ms = (time.thread_time() - began) * 1000
+        spent[loop.owner].update({"CPU ms": ms / seconds, "wake-ups": 1 / seconds})
 
     def tap(sender, receiver, frame):
-        is_far = group_of(sender.name) != group_of(receiver.name)
-        received_kb[group_of(receiver.name)] += len(frame) * is_far / 1000 / seconds
+        if sender.site != receiver.site:
+            spent[receiver.name]["WAN kB"] += len(frame) / seconds / 1000
 
-    with patch.object(Loop, "run", run), patch.object(fleet.world.internet, "tap", tap):
-        for _ in range(round(seconds / STEP_S)):
-            homed = defaultdict(list)
-            for each in (c for _ in range(round(rate * STEP_S)) for c in changes_of(chance)):
-                homed[home_of(topology, log.key_of(each)[0])].append(each)
-            for home, records in homed.items():
-                node = fleet.leader(home.name)
-                node.call(node.program.homes.write_now, partial(append, home.number, records))
-            fleet.world.run_for(STEP_S)
-    return cpu_ms, received_kb
+    for number in range(round(rate * seconds)):
+        world.after(number / rate, make)
+    with patch.object(Loop, "run", run), patch.object(world.internet, "tap", tap):
+        world.run_for(seconds)
+    return spent
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
-    parser.add_argument("--regions", type=int, default=25)
-    parser.add_argument("--rate", type=int, default=100, help="projects a second")
+    parser.add_argument("--regions", type=int, default=50)
+    parser.add_argument("--rate", type=int, nargs="+", default=[100], help="projects a second")
     parser.add_argument("--seconds", type=float, default=6)
+    parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
-    count, chance = options.regions, random.Random(1)
-    layout = Layout(3 * count, count, replicas=1, region_replicas=1, index_nodes=1, hosts=1)
-    with World(seed=1) as world:
+    count, made = options.regions, []
+    layout = OneWholeRegion(SITES_A_REGION * count, count, 3, 5, index_nodes=1, hosts=1, hubs=(1,))
+    gc.disable()  # One heap holds every process.
+    with World(options.seed) as world, patch.object(mesh, "MAX_PEERS", 0):
         fleet = Fleet(world, layout).start()
-        world.run_for(3)
-        gc.disable()  # One heap holds every process.
-        idle = spend(fleet, chance, 0, options.seconds / 2)
-        spend(fleet, chance, options.rate, 2)
-        busy = spend(fleet, chance, options.rate, options.seconds)
-        world.run_for(5)
-        stores = [fleet.leader(group).program.homes.local for group in fleet.groups]
-        trustees = {site for each in stores for row in each.query(Trustees) for site in row.sites}
-        assert len({store.query(User).count() for store in stores}) == 1, "a copy is behind"
-    sites = [site for site in fleet.sites if site not in trustees] or fleet.sites
-    for kind, groups in (("site", sites), ("trustee", trustees), ("region", fleet.regions)):
-        ms, kb = (
-            median(now[g] - then[g] for g in groups) for now, then in zip(busy, idle, strict=True)
-        )
-        print(f"A {kind}'s leader, beyond its idle work: {ms:.1f} ms and {kb:.1f} kB a second")
+        user_id = fleet.admin.get("/identity/v3/users?name=demo").json["users"][0]["id"]
+        make = partial(make_project, fleet, random.Random(options.seed), user_id, made)
+        *_, site, parent, hub = fleet.sites
+        shown = {"region": fleet.regions[-1], "site": site, "hub's parent": parent, "hub": hub}
+        world.run_for(8)
+        print("| Projects a second | All nodes of a | CPU ms a second | Wake-ups | WAN kB |")
+        for rate in (0, *options.rate):
+            spend(fleet, make, rate, 3)
+            spent = spend(fleet, make, rate, options.seconds)
+            for kind, group in shown.items():
+                total = sum((spent[node.name] for node in fleet.nodes(group)), Counter())
+                cells = (f"{total[each]:.1f} |" for each in ("CPU ms", "wake-ups", "WAN kB"))
+                print(f"| {rate} | {kind} |", *cells, flush=True)
+        world.run_for(6)
+        asked = sum(round(rate * 3) + round(rate * options.seconds) for rate in options.rate)
+        assert len(made) == asked, f"only {len(made)} of {asked} projects were made"
+        stores = (fleet.leader(group).program.homes.local for group in fleet.groups)
+        assert len({store.query(Grant).count() for store in stores}) == 1, "a copy is behind"
 
 
 if __name__ == "__main__":

@@ -117,10 +117,10 @@ class FeedSource:
         self._held: dict[int, LogPosition] = {}
         self._beats = dict.fromkeys(Step, 0)
         self._waiting = defaultdict[tuple[Step, bytes], list[asyncio.Future[None]]](list)
-        # By digest. A region's sites nearly always ask the same, so it reads once.
+        # By digest. Its sites nearly always ask the same, as do a row and a column.
         self._asked: dict[bytes, Cursors] = {}
         self._batches: dict[bytes, list[LogBatch]] = {}
-        self._datings: dict[bytes, tuple[float, Dating]] = {}
+        self._datings: dict[tuple[bytes, bool], tuple[float, Dating]] = {}
         self._packed: tuple[list[LogBatch], bytes] = [], b""
         self._note(None)
         homes.rpc.serve(BEAT, self.answer, any_node)
@@ -188,22 +188,22 @@ class FeedSource:
     def _dating(self, peer: Identity, digest: bytes, cursors: Cursors) -> tuple[float, Dating]:
         """With its time. It has only stamps that this copy has reached, so silence shows a lack."""
         is_site, now = peer.role == "site", self._now()
-        if is_site and (known := self._datings.get(digest)) and now - known[0] < STEP_S:
+        if (known := self._datings.get((digest, is_site))) and now - known[0] < STEP_S:
             return known
         stamps, unheard, rest = dict[int, Stamp](), list[int](), list[float]()
         for origin, cursor in cursors.items():
             held = self._held.get(origin)
             at, end = self._stamps.latest(origin, held.reach if held else 0)
-            is_shown = end <= cursor.settled and cursor.unconfirmed_after is None
-            if is_site and is_shown and now - at <= SHEET_S:
+            is_shown = is_site and end <= cursor.settled and cursor.unconfirmed_after is None
+            if is_shown and now - at <= SHEET_S:
                 rest.append(now - at)
             elif at > -math.inf:
                 stamps[origin] = now - at, end
             else:
                 unheard.append(origin)
         dated = now, Dating(stamps, unheard, max(rest, default=None))
-        if is_site and self._homes.is_leader:
-            self._datings[digest] = dated
+        if self._homes.is_leader:
+            self._datings[digest, is_site] = dated
         return dated
 
     def _note(self, changes: list[RecordChange[LogPosition]] | None) -> None:

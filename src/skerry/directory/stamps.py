@@ -59,8 +59,11 @@ class Stamps:
 
     def note(self, stamps: Iterable[tuple[int, Stamp]], sheets: Iterable[Sheet] = ()) -> None:
         for origin, stamp in stamps:
-            latest = {end: at for at, end in sorted([*self._stamps[origin], stamp])}
-            self._stamps[origin] = [(at, end) for end, at in latest.items()][-KEPT:]
+            if (kept := self._stamps[origin]) and kept[-1][1] == stamp[1]:
+                kept[-1] = max(kept[-1], stamp)
+            else:
+                latest = {end: (at, end) for at, end in sorted([*kept, stamp])}
+                kept[:] = sorted(latest.values())[-KEPT:]
         for at, ends in sheets:
             same = next((sheet for sheet in self._sheets if sheet[1] == ends), None)
             if same:
@@ -73,7 +76,11 @@ class Stamps:
 
     def latest(self, origin: int, held: int = END) -> Stamp:
         """Of those that a copy has reached, which has that log so far."""
-        found = max((s for s in self._stamps[origin] if s[1] <= held), default=NO_STAMP)
+        for found in reversed(self._stamps[origin]):
+            if found[1] <= held:
+                break
+        else:
+            found = NO_STAMP
         for at, ends in self._sheets:
             if at > found[0] and ends.get(origin, math.inf) <= held:
                 found = at, ends[origin]

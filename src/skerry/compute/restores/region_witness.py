@@ -9,13 +9,16 @@ from contextlib import suppress
 from functools import partial
 
 from skerry.compute.site.settings import awaited_host, region_doubt, settings_of
-from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
+from skerry.mapper import Homes, Lagging, Procedure, Reader, Transaction, replace
 from skerry.models.archives import ArchiveHold, runs_of
 from skerry.models.hosts import KnownRevision
 from skerry.net.topology import Identity
+from skerry.runtime.company import Company
 from skerry.runtime.errors import SkerryError
 
 TELL_GAP_S, ASK_GAP_S, TIMEOUT_S = 2.0, 0.5, 2.0
+# A region's sites tell it at the same moment, and it waits so long to store their words together.
+GATHER_S = 0.05
 
 _TELL = Procedure[int, None]("compute.tell_revision", int, None)
 _ASK = Procedure[None, int]("compute.known_revision", None, int)
@@ -27,11 +30,13 @@ def serve_site_revisions(homes: Homes) -> None:
     def is_site(peer: Identity) -> bool:
         return peer.role == "site"
 
-    homes.serve_write(_TELL, _store, is_site)
+    homes.serve_write(_TELL, partial(_store, Company()), is_site)
     homes.serve_read(_ASK, _known, is_site)
 
 
-def _store(tx: Transaction, reached: int) -> None:
+def _store(company: Company, tx: Transaction, reached: int) -> None:
+    if not tx.was_postponed:
+        raise Lagging("The region was too slow to store it.", partial(company.wait, GATHER_S))
     tx.put(KnownRevision(site=tx.peer.site, reached=reached))
 
 
@@ -61,7 +66,13 @@ async def keep_region_told(homes: Homes) -> None:
             elif (region, revision) != told:
                 await homes.write(region, _TELL, revision, TIMEOUT_S)
                 told = region, revision
-        await asyncio.sleep(ASK_GAP_S if doubted_at else TELL_GAP_S)
+        await asyncio.sleep(ASK_GAP_S if doubted_at else _until_turn_s(homes, region))
+
+
+def _until_turn_s(homes: Homes, region: str) -> float:
+    """Regions differ in their moments. A timer that rings early does not begin a second turn."""
+    moment = homes.topology.group(region).number * GATHER_S
+    return GATHER_S + (moment - homes.runtime.clock.wall()) % TELL_GAP_S
 
 
 async def admit_loss(homes: Homes, evidence: str, seen: int = 0) -> None:
