@@ -432,8 +432,7 @@ class Compute:
         if number is None:
             raise no_such_server(server_id)
         if topology.site_by_number(number) is None:
-            # The site may have joined a moment ago, and "not found" must never be a guess.
-            await self._copy.catch_up_everywhere()
+            await self._copy.learn_of_site_number(number)
         site = topology.site_by_number(number)
         if site is None or site.retired:
             raise no_such_server(server_id)
@@ -476,7 +475,7 @@ class Compute:
 
     async def _require_site(self, name: str) -> None:
         if self._homes.topology.find(name) is None:
-            await self._copy.catch_up_everywhere()  # It may have joined a moment ago.
+            await self._copy.learn_of_sites(name)
         known_site(self._homes, name)
 
     async def _flavor(self, caller: Caller, flavor_id: str) -> ServerFlavor:

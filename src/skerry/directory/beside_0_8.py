@@ -20,7 +20,7 @@ from skerry.models.formats import V0_9, fleet_uses
 from skerry.net.rpc import HEDGE_AFTER_S, Method, any_node, regions
 from skerry.net.topology import Group, Identity
 from skerry.runtime.errands import time_left
-from skerry.runtime.errors import OTHER_VERSION, Elsewhere, SkerryError
+from skerry.runtime.errors import Elsewhere, SkerryError, unless_older
 
 STALE_S = 4.0
 """Such a region asks a home again only once its stamp is 2.5 s old."""
@@ -136,10 +136,7 @@ async def confirm(homes: Homes, home: str, ends_access: bool) -> int:
     others = [r.name for r in topology.nearest(home, topology.regions()) if r.name != home]
     ways = [at_keepers] * bool(keepers) + [partial(copy_at, r) for r in few_of(homes, others)]
     copied = await first_answer(ways, left_s, REGIONS_AFTER_S) if ways else log.END
-    try:
-        if ends_access:
+    if ends_access:
+        with unless_older():
             await call(home, SPREAD, None, time_left(homes.runtime.clock), REGIONS_AFTER_S)
-    except SkerryError as error:
-        if OTHER_VERSION not in error.message:
-            raise
     return await homes.write(home, CONFIRM, copied)

@@ -13,8 +13,6 @@ from collections.abc import Iterable
 from contextlib import suppress
 from functools import partial
 
-import msgspec
-
 from skerry.directory import lapses, log
 from skerry.directory.rules import left_by
 from skerry.mapper import Homes, Reader, Transaction, decode_record
@@ -23,7 +21,6 @@ from skerry.models.directory import (
     DirectoryRecord,
     DueCascade,
     Grant,
-    LogEntry,
     Project,
     User,
 )
@@ -57,8 +54,8 @@ class Cascades:
         homes.watch(DueCascade, lambda _: has_changed.set())
         homes.while_leading(run)
 
-    def before(self, tx: Transaction, batch: log.LogBatch, is_own: bool) -> None:
-        for entry in log.news(tx, batch, is_own):
+    def before(self, tx: Transaction, news: list[log.Entry]) -> None:
+        for entry in news:
             if kind := _CAUSES.get(entry.kind):
                 key = log.entry_key(entry)
                 after = None if entry.body is None else decode_record(kind, entry.body)
@@ -91,7 +88,7 @@ class Cascades:
         elif record.project_sequence:  # One from before 0.6.0 does not say when it was made.
             causes.append((Grant, (project_id, user_id)))
         for kind, key in causes:
-            if entry := reader.get(LogEntry, kind.schema.name, msgspec.msgpack.encode(key)):
+            if entry := log.logged(reader, kind, key):
                 due = _due_for(kind, key, entry.sequence)
                 if self._is_ended(reader, due, record):
                     return partial(_put, due=due)

@@ -10,9 +10,8 @@ While the copy is not level with its group's, a look-up is made at a node where 
 import asyncio
 from collections.abc import Awaitable, Callable
 from functools import partial
+from itertools import filterfalse
 from typing import TypeVar
-
-import msgspec
 
 from skerry.directory import endings, lapses, log, sweeping
 from skerry.directory.cascades import Cascades
@@ -41,7 +40,7 @@ from skerry.mapper import (
     encode_record,
     replace,
 )
-from skerry.models.directory import DirectoryRecord, LogEntry, Project, User
+from skerry.models.directory import DirectoryRecord, Membership, Project, User
 from skerry.models.moves import Fence
 from skerry.net.rpc import Method
 from skerry.net.topology import Group, Identity
@@ -111,7 +110,7 @@ class Copy:
             # Its home has just answered, or could only undo an ending that it has yet to hear of.
             if record is None or endings.pending(self.local, record):
                 raise
-        await self._bring_level(kind, *key)
+        await self._bring_level(key[0])
         return await look()
 
     async def find_named(self, kind: type[R], name: str) -> R | None:
@@ -153,7 +152,7 @@ class Copy:
         await self._outwait_doubt(kind, *key)
         record = self.local.get(kind, *key)
         if record is None:
-            await self._bring_level(kind, *key)
+            await self._bring_level(key[0])
             record = self.local.get(kind, *key)
         return self.current(record)
 
@@ -165,20 +164,26 @@ class Copy:
         origin = self._group.number
         return log.version(reader, origin, kind, key) > log.position(reader, origin).sequence
 
-    async def _bring_level(self, kind: type[R], *key: str) -> None:
-        await self.catch_up(home_of(self._homes.topology, key[0]), about=key[0])
+    async def _bring_level(self, homed_with: str) -> None:
+        await self.catch_up(home_of(self._homes.topology, homed_with), about=homed_with)
 
     async def _find_named_here(self, kind: type[R], name: str) -> R | None:
-        record = self.named(kind, name)
-        if record is None:
-            topology = self._homes.topology
-            address = Address(kind.schema.name, (name,))
-            slot = home_of(topology, name).name
-            owner_id = await self._homes.read(slot, CLAIMANT, address, STEP_TIMEOUT_S)
-            if owner_id is not None:
-                await self._bring_level(kind, owner_id)
-                record = self.named(kind, name)
-        return self.current(record)
+        if self.named(kind, name) is None:
+            await self._bring_holder_level(kind, name)
+        return self.current(self.named(kind, name))
+
+    async def _bring_holder_level(self, kind: type[R], name: str) -> None:
+        address, home = Address(kind.schema.name, (name,)), home_of(self._homes.topology, name)
+        if owner_id := await self._homes.read(home.name, CLAIMANT, address, STEP_TIMEOUT_S):
+            await self._bring_level(owner_id)
+
+    async def learn_of_sites(self, *names: str) -> None:
+        """Any that the map lacks may have joined a moment ago, and "not found" is never a guess."""
+        await asyncio.gather(*map(self._bring_level, filterfalse(self._homes.topology.find, names)))
+
+    async def learn_of_site_number(self, number: int) -> None:
+        if self._homes.topology.site_by_number(number) is None:
+            await self._bring_holder_level(Membership, f"site number {number}")
 
     def named(self, kind: type[R], name: str) -> R | None:
         """While a name passes from one home to another, the copy may show it on two records."""
@@ -265,7 +270,7 @@ class Copy:
     async def _sweep(self, pages: list[LogBatch], apply: Procedure[list[LogBatch], None]) -> None:
         homes, group = self._homes, self._group.name
         local = await homes.sync(STEP_TIMEOUT_S)
-        pages = [page for page in pages if not log.news(local, page)]
+        pages = [page for page in pages if not log.has_news(local, page)]
         gone = await sweeping.casualties(homes, pages)
         for first in range(0, len(gone), DROPS_AT_ONCE):
             await homes.write(group, DROP, gone[first : first + DROPS_AT_ONCE], STEP_TIMEOUT_S)
@@ -309,9 +314,7 @@ class Copy:
             if batch.origin in fenced:
                 continue
             is_own = is_region and (adopts or batch.origin == self._group.number)
-            if is_region:
-                self.cascades.before(tx, batch, is_own)
-            log.apply(tx, batch, keep_log=is_region, is_own=is_own)
+            log.apply(tx, batch, is_region, is_own, self.cascades.before if is_region else None)
 
     def _drop(self, tx: Transaction, gone: list[Casualty]) -> None:
         for each in gone:
@@ -319,6 +322,6 @@ class Copy:
             record = tx.get(log.KINDS[name], *key) if name in log.KINDS else None
             if record and record.sequence <= each.floor:
                 tx.delete(record)
-                if entry := tx.get(LogEntry, name, msgspec.msgpack.encode(key)):
+                if entry := log.logged(tx, type(record), key):
                     tx.delete(entry)
                 self.cascades.note(tx, type(record), key, record, None, each.floor + 1)

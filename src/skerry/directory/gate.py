@@ -25,13 +25,7 @@ from skerry.recovery import Deposits, Found, Taking
 from skerry.recovery.deposits.service import Then, explain
 from skerry.recovery.deposits.taking_back import newer_wins, run_steps
 from skerry.runtime.errands import TIMEOUT_S, time_left
-from skerry.runtime.errors import (
-    OTHER_VERSION,
-    Elsewhere,
-    OutcomeUnknown,
-    SkerryError,
-    Unavailable,
-)
+from skerry.runtime.errors import Elsewhere, OutcomeUnknown, SkerryError, Unavailable, unless_older
 from skerry.runtime.repeating import Then as Next
 from skerry.runtime.repeating import repeat
 
@@ -52,18 +46,13 @@ async def await_confirmation(homes: Homes, home: str, ends_access: bool = False)
 
     Ended access must outlive more faults, so it also waits for every trustee that answers.
     """
-    left_s, undone_to = time_left(homes.runtime.clock) - EXPLAIN_S, None
+    call, left_s, undone_to = homes.rpc.call_group, time_left(homes.runtime.clock) - EXPLAIN_S, None
     try:
-        try:
-            undone_to = await homes.rpc.call_group(
-                home, _CONFIRM, ends_access, left_s, HEDGE_AFTER_S
-            )
-        except SkerryError as error:
-            if OTHER_VERSION not in error.message:
-                raise
-        return (
-            await beside_0_8.confirm(homes, home, ends_access) if undone_to is None else undone_to
-        )
+        with unless_older():
+            undone_to = await call(home, _CONFIRM, ends_access, left_s, HEDGE_AFTER_S)
+        if undone_to is None:
+            return await beside_0_8.confirm(homes, home, ends_access)
+        return undone_to
     except SkerryError as error:
         cause = await explain(homes, home, OutcomeUnknown(str(error)))
         raise OutcomeUnknown(

@@ -6,6 +6,7 @@ It keeps no log, but its records are one whose deletions have all been trimmed.
 import asyncio
 from bisect import bisect_right
 from functools import partial
+from itertools import islice, starmap
 from operator import itemgetter
 from typing import NamedTuple
 
@@ -41,16 +42,14 @@ class CopyAsLog:
         origin, held = cursor.origin, log.position(reader, cursor.origin)
         places = self._places(held, cursor.sequence)
         first = bisect_right(places, cursor.sequence, key=itemgetter(0))
-        batch, room_bytes = log.begin_batch(held, cursor, held.settled), log.MAX_BATCH_BYTES
-        for sequence, kind, key in places[first : (last := first + log.MAX_BATCH_ENTRIES)]:
-            if room_bytes <= 0:
-                return batch
+
+        def entry_at(sequence: int, kind: str, key: log.Key) -> LogEntry:
             packed, body = msgspec.msgpack.encode(key), reader.row(log.KINDS[kind], *key)
-            batch.entries.append(
-                LogEntry(kind=kind, key=packed, origin=origin, sequence=sequence, body=body)
-            )
-            room_bytes -= len(packed) + len(body or b"")
-        return batch if last < len(places) else replace(batch, settled=held.settled)
+            return LogEntry(kind=kind, key=packed, origin=origin, sequence=sequence, body=body)
+
+        entries = list(log.a_batch_of(starmap(entry_at, islice(places, first, None))))
+        batch = replace(log.begin_batch(held, cursor, held.settled), entries=entries)
+        return batch if first + len(entries) < len(places) else replace(batch, settled=held.settled)
 
     def _places(self, held: LogPosition, after: int) -> list[_Place]:
         order = self._orders.get(held.origin)

@@ -77,6 +77,8 @@ class DirectoryHome:
         self._require_last_word(reader)
         tenure.require_home(self._homes, reader, "".join(name.key))
         claim = reader.get(NameClaim, name.kind, *name.key)
+        if claim is None and name.kind == Membership.schema.name:
+            self._require_every_name(reader)
         return claim.owner_id if claim else None
 
     def _require_last_word(self, reader: Reader) -> None:
@@ -129,7 +131,7 @@ class DirectoryHome:
         self._require_every_name(tx, claim.kind)
         _take(tx, claim)
 
-    def _require_every_name(self, reader: Reader, kind: str) -> None:
+    def _require_every_name(self, reader: Reader, kind: str = "") -> None:
         """The operator allots groups' numbers, and may need a change of the map for the repair."""
         unheard = unheard_name_holders(reader, self._topology)
         if unheard and kind != Membership.schema.name:

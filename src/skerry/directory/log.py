@@ -20,8 +20,9 @@ So is a little of what each tenant writes, so that one who writes much holds up 
 """
 
 from collections import Counter
-from collections.abc import Iterable, Mapping
-from itertools import chain
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from itertools import chain, islice
+from typing import TypeVar
 
 import msgspec
 
@@ -43,6 +44,7 @@ from skerry.models.moves import Handover, SlotTerms
 from skerry.models.plans import NamesPart, NetworkNames
 from skerry.models.recovery import Trustees
 from skerry.models.server_sets import ServerSet
+from skerry.runtime.batches import until_full
 from skerry.runtime.errors import Unavailable
 
 MAX_BATCH_ENTRIES = 500
@@ -63,6 +65,8 @@ TERM_BITS = 52
 END, LAST_KEY = 2**63 - 1, b"\xff"
 
 Key = tuple[str, ...]
+Entry = LogEntry | EarlyEntry
+E = TypeVar("E", LogEntry, EarlyEntry, OwnEntry)
 
 KINDS: Mapping[str, type[DirectoryRecord]] = {
     kind.schema.name: kind
@@ -207,6 +211,18 @@ def key_of(record: DirectoryRecord) -> Key:
     return record.schema.primary.values(record)
 
 
+def size_of(entry: Entry | OwnEntry) -> int:
+    return len(entry.key) + len(entry.body or b"")
+
+
+def a_batch_of(entries: Iterable[E]) -> Iterator[E]:
+    return until_full(islice(entries, MAX_BATCH_ENTRIES), size_of, MAX_BATCH_BYTES)
+
+
+def logged(reader: Reader, kind: type[DirectoryRecord], key: Key) -> LogEntry | None:
+    return reader.get(LogEntry, kind.schema.name, msgspec.msgpack.encode(key))
+
+
 def position(reader: Reader, origin: int) -> LogPosition:
     return reader.get(LogPosition, origin) or LogPosition(origin=origin)
 
@@ -289,7 +305,7 @@ def enter_term(tx: Transaction, origin: int, term: int) -> None:
         _log(tx, origin, first, _TERM, (str(origin),), None)
 
 
-def is_outdated(reader: Reader, entry: LogEntry | EarlyEntry) -> bool:
+def is_outdated(reader: Reader, entry: Entry) -> bool:
     """It is a former home's, and the next home's word on its record or its slot has come."""
     kind = KINDS.get(entry.kind)
     if kind is None or kind is Handover:
@@ -298,11 +314,13 @@ def is_outdated(reader: Reader, entry: LogEntry | EarlyEntry) -> bool:
     moved = reader.get(SlotTerms, 0)
     if moved and term < moved.term_of(key[0]) and not _is_left_ending(entry):
         return True
-    known = (reader.get(kind, *key), reader.get(EarlyEntry, entry.kind, entry.key))
-    return any(each and term < term_of(each.sequence) for each in known)
+    for known in (reader.get(kind, *key), reader.get(EarlyEntry, entry.kind, entry.key)):
+        if known and term < term_of(known.sequence):
+            return True
+    return False
 
 
-def _is_left_ending(entry: LogEntry | EarlyEntry) -> bool:
+def _is_left_ending(entry: Entry) -> bool:
     """Its slot's next home may never have heard of it (`left_endings.py`)."""
     body = entry.body if entry.kind == Ending.schema.name else None
     return bool(body and decode_record(Ending, body).origin)
@@ -381,14 +399,13 @@ def entries_after(reader: Reader, origin: int, sequence: int) -> Iterable[LogEnt
 
 def _preview(reader: Reader, cursor: Cursor, through: int) -> LogBatch:
     origin, start = cursor.origin, cursor.sequence + (cursor.previewed or 0)
-    logged = entries_after(reader, origin, start)
     ahead = reader.query(EarlyEntry).where(origin=origin, sequence__gt=start)
-    entries: Iterable[LogEntry | EarlyEntry] = chain(logged, ahead)
+    entries: Iterable[Entry] = chain(entries_after(reader, origin, start), ahead)
     early: list[EarlyEntry] = []
     room_bytes = MAX_BATCH_BYTES // 4
     shares = Counter[str]()
     for count, e in enumerate(entries, start=1):
-        size = len(e.key) + len(e.body or b"")
+        size = size_of(e)
         if is_urgent := _is_urgent(e):
             room_bytes -= size
         if is_urgent or _take_share(shares, e, size):
@@ -401,12 +418,12 @@ def _preview(reader: Reader, cursor: Cursor, through: int) -> LogBatch:
     return LogBatch(origin, cursor.sequence, [], None, early=early, previewed=through)
 
 
-def _is_urgent(entry: LogEntry | EarlyEntry) -> bool:
+def _is_urgent(entry: Entry) -> bool:
     kind, is_ending = entry.kind, entry.body is None
     return kind in _URGENT or (is_ending and kind == models.ApplicationCredential.schema.name)
 
 
-def _take_share(shares: Counter[str], entry: LogEntry | EarlyEntry, size: int) -> bool:
+def _take_share(shares: Counter[str], entry: Entry, size: int) -> bool:
     room_bytes = min(PREVIEW_BYTES_A_TENANT, PREVIEW_BYTES_ALL_TENANTS - shares.total())
     if size > room_bytes or (kind := KINDS.get(entry.kind)) is None:
         return False
@@ -435,7 +452,7 @@ def _in_order(reader: Reader, cursors: list[Cursor]) -> list[LogBatch]:
                 return [*batches, batch]
             batch.entries.append(entry)
             room_entries -= 1
-            room_bytes -= len(entry.key) + len(entry.body or b"")
+            room_bytes -= size_of(entry)
         batches.append(replace(batch, settled=held.settled))
     return batches
 
@@ -450,28 +467,31 @@ def _floor_for(reader: Reader, cursor: Cursor) -> int:
     return floor if floor > cursor.settled else 0
 
 
-def news(reader: Reader, batch: LogBatch, is_own: bool = False) -> list[LogEntry | EarlyEntry]:
-    """The entries that would change a record here, in their turn or ahead of it."""
+def has_news(reader: Reader, batch: LogBatch) -> bool:
     held = position(reader, batch.origin)
+    fresh = _lacked(reader, held, batch, is_own=False)
+    return batch.after <= held.sequence and bool(_news(reader, held, fresh, batch.early))
+
+
+def _news(
+    reader: Reader, held: LogPosition, fresh: list[LogEntry], early: list[EarlyEntry]
+) -> list[Entry]:
+    """The entries that would change a record here, in their turn or ahead of it."""
     has_early = held.previewed > held.sequence
-    ahead = (entry for entry in batch.early if entry.sequence > held.sequence)
-    entries: list[LogEntry | EarlyEntry] = [*_lacked(reader, batch, is_own), *ahead]
-    fresh = (entry for entry in entries if not is_superseded(reader, entry, has_early))
-    return list(fresh) if batch.after <= held.sequence else []
+    entries: list[Entry] = [*fresh, *(entry for entry in early if entry.sequence > held.sequence)]
+    return [entry for entry in entries if not is_superseded(reader, entry, has_early)]
 
 
-def is_superseded(reader: Reader, entry: LogEntry | EarlyEntry, has_early: bool = True) -> bool:
+def is_superseded(reader: Reader, entry: Entry, has_early: bool = True) -> bool:
     early = reader.get(EarlyEntry, entry.kind, entry.key) if has_early else None
     return (early is not None and entry.sequence <= early.sequence) or is_outdated(reader, entry)
 
 
-def _lacked(reader: Reader, batch: LogBatch, is_own: bool) -> list[LogEntry]:
-    held = position(reader, batch.origin)
-
+def _lacked(reader: Reader, held: LogPosition, batch: LogBatch, is_own: bool) -> list[LogEntry]:
     def was_skipped(entry: LogEntry) -> bool:
-        logged, trim = reader.get(LogEntry, entry.kind, entry.key), trim_of(reader, entry.origin)
+        known, trim = reader.get(LogEntry, entry.kind, entry.key), trim_of(reader, entry.origin)
         whole_to = max(held.settled, trim.floor if trim.swept_to else 0)
-        return entry.sequence > max(whole_to, logged.sequence if logged else 0)
+        return entry.sequence > max(whole_to, known.sequence if known else 0)
 
     return [e for e in batch.entries if e.sequence > held.sequence or (is_own and was_skipped(e))]
 
@@ -497,8 +517,14 @@ def was_deleted_early(reader: Reader, kind: type[DirectoryRecord], key: Key, aft
     return early is not None and early.body is None and early.sequence > after
 
 
-def apply(tx: Transaction, batch: LogBatch, keep_log: bool, is_own: bool = False) -> None:
-    """Copy the part of a batch that is new here.
+def apply(
+    tx: Transaction,
+    batch: LogBatch,
+    keep_log: bool,
+    is_own: bool = False,
+    before: Callable[[Transaction, list[Entry]], None] | None = None,
+) -> None:
+    """Copy the part of a batch that is new here, once `before` has seen what it will change.
 
     A region that takes its own log back may find no source as far as its horizon. So it reads each
     source from where it is settled, and fills in what it had skipped.
@@ -506,8 +532,11 @@ def apply(tx: Transaction, batch: LogBatch, keep_log: bool, is_own: bool = False
     held = position(tx, batch.origin)
     if batch.after > held.sequence:
         return
-    fresh = _lacked(tx, batch, is_own)
-    for entry in news(tx, batch, is_own):
+    fresh = _lacked(tx, held, batch, is_own)
+    news = _news(tx, held, fresh, batch.early)
+    if before:
+        before(tx, news)
+    for entry in news:
         # A kind from a later version is passed on to others, but not stored as a record.
         if entry.kind in KINDS:
             store_record(tx, entry)
@@ -518,7 +547,7 @@ def apply(tx: Transaction, batch: LogBatch, keep_log: bool, is_own: bool = False
             tx.put(entry)
     # The log may end in a deletion that was trimmed.
     ends = (fresh[-1].sequence if fresh else 0, batch.settled or 0, batch.floor * bool(batch.span))
-    sequence, trim = max(held.sequence, *ends), _note_trims(tx, batch, fresh)
+    sequence, trim = max(held.sequence, *ends), _note_trims(tx, held, batch, fresh)
     settled = max(held.settled, batch.settled or 0)
     if settled < held.horizon and not is_own:
         settled = held.settled
@@ -537,19 +566,21 @@ def move_to(tx: Transaction, held: LogPosition) -> None:
     tx.put(replace(held, whole_at=(held.settled, held.sequence, held.previewed)))
 
 
-def _note_trims(tx: Transaction, batch: LogBatch, fresh: list[LogEntry]) -> LogTrim:
+def _note_trims(
+    tx: Transaction, held: LogPosition, batch: LogBatch, fresh: list[LogEntry]
+) -> LogTrim:
     """The batch's span has been swept."""
     floors = [batch.floor, *(entry.sequence for entry in fresh if entry.kind == PURGE)]
-    settled = position(tx, batch.origin).settled
-    floor, forgotten = (n if n > settled else 0 for n in (max(floors), forgotten_in(batch)))
-    note_trim(tx, batch.origin, floor, forgotten)
+    if max(told := (max(floors), forgotten_in(batch))) > held.settled:
+        floor, forgotten = (each if each > held.settled else 0 for each in told)
+        note_trim(tx, batch.origin, floor, forgotten)
     trim, span = trim_of(tx, batch.origin), batch.span
     if span and 0 < trim.floor <= batch.floor and span.start <= trim.swept_to < span.end:
         return tx.put(replace(trim, swept_to=span.end))
     return trim
 
 
-def entry_key(entry: LogEntry | EarlyEntry) -> Key:
+def entry_key(entry: Entry) -> Key:
     return _decode_key(entry.key)
 
 
@@ -576,7 +607,7 @@ def publish(tx: Transaction, entry: LogEntry) -> None:
     move_to(tx, LogPosition(origin=entry.origin, sequence=entry.sequence, settled=entry.sequence))
 
 
-def store_record(tx: Transaction, entry: LogEntry | EarlyEntry) -> None:
+def store_record(tx: Transaction, entry: Entry) -> None:
     """With no change to the log."""
     kind = KINDS[entry.kind]
     _store(tx, kind, () if entry.body else entry_key(entry), entry.body)

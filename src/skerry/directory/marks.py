@@ -7,7 +7,7 @@ which records have survived a trim or a restore (journal/design/directory-at-the
 
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import islice
-from typing import TYPE_CHECKING, TypeVar
+from typing import TYPE_CHECKING
 
 import msgspec
 from msgspec.structs import astuple
@@ -21,12 +21,9 @@ from skerry.net.link import Network
 from skerry.net.signatures import signer_of
 from skerry.net.topology import Group, group_of
 from skerry.recovery.deposits.seals import Digest, Rows
-from skerry.runtime.batches import until_full
 
 if TYPE_CHECKING:
     from skerry.directory.copy import Copy
-
-E = TypeVar("E", LogEntry, OwnEntry)
 
 SHORTEST_TAIL_BYTES, TAIL_RATIO = 4 << 10, 16
 ENTRIES_A_STEP = 150
@@ -212,11 +209,5 @@ def _survivors(entries: Sequence[LogEntry]) -> Iterator[int | None]:
         yield sweeping.tag_of(each.kind, each.key) if is_live else None
 
 
-def a_step_of(entries: Iterable[E]) -> Iterator[E]:
-    return until_full(
-        islice(entries, min(ENTRIES_A_STEP, log.MAX_BATCH_ENTRIES)), size_of, log.MAX_BATCH_BYTES
-    )
-
-
-def size_of(entry: LogEntry | OwnEntry) -> int:
-    return len(entry.key) + len(entry.body or b"")
+def a_step_of(entries: Iterable[log.E]) -> Iterator[log.E]:
+    return log.a_batch_of(islice(entries, ENTRIES_A_STEP))

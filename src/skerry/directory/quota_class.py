@@ -7,12 +7,11 @@ did not store it when it came. A region has it either way, as its log keeps entr
 from collections.abc import Callable
 from typing import TYPE_CHECKING
 
-import msgspec
-
+from skerry.directory import log
 from skerry.directory.caller import Caller
 from skerry.directory.editor import Editor
 from skerry.mapper import Reader, decode_record
-from skerry.models.directory import LogEntry, QuotaClass
+from skerry.models.directory import QuotaClass
 from skerry.models.quota import DEFAULT_LIMIT
 from skerry.models.size import Size
 
@@ -29,7 +28,7 @@ def copied_limit(reader: Reader) -> Size | None:
 
 def logged_limit(reader: Reader) -> Size:
     """At a region."""
-    entry = reader.get(LogEntry, QuotaClass.schema.name, msgspec.msgpack.encode((NAME,)))
+    entry = log.logged(reader, QuotaClass, (NAME,))
     return decode_record(QuotaClass, entry.body).limit if entry and entry.body else DEFAULT_LIMIT
 
 

@@ -144,6 +144,5 @@ class SilentHomes:
             return _Page(trustees)
         after = max(after, marks.tail_for(mark, cursor).since)
         entries = rows.query(OwnEntry).where(sequence__gt=after, sequence__lte=mark.through)
-        return _Page(
-            trustees, mark, first_page(islice(entries, log.MAX_BATCH_ENTRIES), marks.size_of)
-        )
+        page = first_page(islice(entries, log.MAX_BATCH_ENTRIES), log.size_of)
+        return _Page(trustees, mark, page)

@@ -115,13 +115,8 @@ def serve_taking_back(homes: Homes) -> None:
 
 
 def _read_early(reader: Reader, cursor: Cursor) -> list[EarlyEntry]:
-    entries, room_bytes = [], log.MAX_BATCH_BYTES
     later = reader.query(EarlyEntry).where(origin=cursor.origin, sequence__gt=cursor.sequence)
-    for entry in later.limit(log.MAX_BATCH_ENTRIES):
-        entries.append(entry)
-        if (room_bytes := room_bytes - len(entry.key) - len(entry.body or b"")) <= 0:
-            break
-    return entries
+    return list(log.a_batch_of(later))
 
 
 def believed_sites(topology: Topology, trusted: Collection[str]) -> set[str]:
@@ -260,7 +255,7 @@ class Search:
             async with self._turns:
                 if theirs.previewed > ours.sequence:
                     async for preview in self._previews(site):
-                        if log.news(local, preview):
+                        if log.has_news(local, preview):
                             return True
                 return False
         return True

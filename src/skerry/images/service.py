@@ -172,8 +172,7 @@ class ImageData:
             return replace(image, staged_at=tuple(dict.fromkeys((*image.staged_at, site))))
 
         topology = self._homes.topology
-        if topology.find(site) is None:
-            await self._copy.catch_up_everywhere()  # It may have joined a moment ago.
+        await self._copy.learn_of_sites(site)
         if topology.find(site) not in topology.sites():
             raise NotFound(f"There is no site {site[:100]!r}.")
         return await self._images.update(caller, image_id, add)

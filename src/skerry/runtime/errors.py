@@ -4,6 +4,8 @@ import os
 import re
 import socket
 import ssl
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Any
 
 import msgspec
@@ -101,6 +103,16 @@ class PackedError(msgspec.Struct, array_like=True, frozen=True):
     def unpack(self) -> SkerryError:
         details = {name: value for name, value in self.details.items() if name != "message"}
         return _KINDS.get(self.kind, OutcomeUnknown)(self.message, **details)
+
+
+@contextmanager
+def unless_older() -> Iterator[None]:
+    """What follows the block is for a peer whose release lacks the call that it makes."""
+    try:
+        yield
+    except SkerryError as error:
+        if OTHER_VERSION not in error.message:
+            raise
 
 
 def cause_of(error: OSError) -> str:

@@ -38,8 +38,7 @@ async def show_project_sites(services: Services, request: Request) -> Response:
 
 async def set_project_sites(services: Services, request: Request) -> Response:
     homes, named = services.homes, request.json(_Put).project_sites.sites
-    if not all(map(homes.topology.find, named)):
-        await services.tokens.copy.catch_up_everywhere()  # It may have joined a moment ago.
+    await services.tokens.copy.learn_of_sites(*named)
     sites = tuple(known_site(homes, name) for name in dict.fromkeys(named))
     await services.identity.accounts.update(
         request.caller, Project, request.params["project_id"], lambda old: replace(old, sites=sites)

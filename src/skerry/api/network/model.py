@@ -39,8 +39,8 @@ def site_of_id(topology: Topology, item_id: str) -> Group | None:
 async def home_of_id(services: Services, item_id: str) -> Group | None:
     """The same, but None is never a guess: the site may have joined a moment ago."""
     number, topology = site_number_of(item_id), services.homes.topology
-    if number is not None and topology.site_by_number(number) is None:
-        await services.tokens.copy.catch_up_everywhere()
+    if number is not None:
+        await services.tokens.copy.learn_of_site_number(number)
     return site_of_id(topology, item_id)
 
 

@@ -89,8 +89,7 @@ async def create(services: Services, request: Request) -> Response:
 
 
 async def known_hints(services: Services, hints: tuple[str, ...]) -> tuple[str, ...]:
-    if not all(map(services.homes.topology.find, hints)):
-        await services.tokens.copy.catch_up_everywhere()  # It may have joined a moment ago.
+    await services.tokens.copy.learn_of_sites(*hints)
     for site in hints:
         known_site(services.homes, site)
     return tuple(dict.fromkeys(hints))

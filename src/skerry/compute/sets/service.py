@@ -90,8 +90,7 @@ class ServerSets:
         homes, copy = self._homes, self._copy
         if len(set(sites)) < len(sites):
             raise Invalid("A site is named twice. Nothing was done.")
-        if not all(map(homes.topology.find, sites)):
-            await copy.catch_up_everywhere()
+        await copy.learn_of_sites(*sites)
         for name in sites:
             known_site(homes, name)
         if template is None:
