@@ -123,7 +123,7 @@ With 25 simulated regions and 20 projects a second, that took a region from 31 m
 
 ## What is left
 
-- A region commits each of its 30 ways' answers apart, and keeps every log. One commit for each step of the beat is the next thing to try.
+- A region keeps every log. It has since come to [store a step's answers together](cheaper-projects.md).
 - In a fleet of one region with three dead trustees, no access can be ended until one returns or they are retired. A revocation could overtake the queue as the map does, but a disabling could not.
 - Ready-made rows would save a site about 6 ms a second at 100 projects a second. Any change of the directory also makes a node check each cached token again.
 - A copy that is sealed during a recount names no trustees. So a second loss while a dead site holds that recount up leaves the directory waiting for that site.

@@ -80,6 +80,21 @@ A hub of one node would be its site's door to all 19 others of its region, and s
 
 The links were not what the empty fleet's 23 cores paid for. Site nodes took 21 of them, which is 21 ms a second for each site, on machines that lost up to half of their CPU.
 
+## A cut
+
+We traced each dial to its caller while a tenth of 100 simulated sites in 10 regions were cut for 30 s, under 60 launches a second. It is one seed.
+
+| In those 30 s | Before | After | The change |
+|---|---|---|---|
+| Dials between nodes that were not cut | 362 | 96 | Another member stands in for a silent door. It dials in the background, so no call waits for it. |
+| Dials towards the cut sites | 5,901 | 2,855 | A member outside the map is dialled again only within 2 s of a call that wanted it, and not 20. |
+| Dials by the cut sites | 3,966 | 3,913 | None |
+| Looks at cut sites that passed two doors, a second | 76 | 42 | Every 3.2 s, and not 0.8. The first change alone had raised them to 129, as more calls keep to the doors. |
+| A launch elsewhere, p99 ms: in the first 10 s; later | 56; 69 | 67; 70 | |
+
+So 96% of the storm's dials never became a handshake. On a real network those are lone packets, but the lab's relay accepts each one.
+With computing free, the cut did not slow launches elsewhere, so the simulator does not explain the 1,636 ms of the real run. Most dials that are left are for links that the map keeps.
+
 ## The scale check
 
 It no longer caps a cost that misses its target, and holds links to the targets themselves. Generated peers could not show the directory's traffic, so it also runs whole fleets with one site in each region.

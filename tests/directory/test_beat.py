@@ -10,6 +10,7 @@ from simulation.scenarios.homes import KEY_PAIRS, PUBLIC_KEY
 from simulation.world.network import SimulatedNetwork
 from skerry.directory import beat, feed, permits
 from skerry.directory.beat import BEAT, FeedSource, Step, grid
+from skerry.directory.copy import Copy
 from skerry.directory.dating import Dates
 from skerry.directory.log import position
 from skerry.directory.standing import Standing
@@ -95,7 +96,10 @@ def test_a_quiet_sites_question_and_answer_name_no_log(fleet, monkeypatch):
 
 @pytest.mark.parametrize("clocks", ["agree", "differ"])
 @pytest.mark.parametrize("dead", [(), BETWEEN, (NEAR, *BETWEEN)], ids=len)
-def test_no_age_is_too_young_and_no_living_home_is_named(fleet, dead, clocks):
+@pytest.mark.parametrize("is_busy", [False, True], ids=["quiet", "busy"])
+def test_no_age_is_too_young_and_no_living_home_is_named(fleet, dead, clocks, is_busy, monkeypatch):
+    if is_busy:
+        monkeypatch.setattr(feed, "MANY_LOGS", -1)
     (tenant,) = tenants_of(fleet, FAR, 1)
     admin, home = fleet.admin.at(fleet.sites[-1]), fleet.leader(FAR).program.homes
     if clocks == "differ":
@@ -218,6 +222,25 @@ def test_a_site_takes_changes_to_many_logs_once_a_beat(fleet, calls, monkeypatch
             calls.clear()
     assert calls["site-002", BEAT.name] <= fleet.world.now - began_at + 2
     assert honouring(fleet, leaver) == []
+
+
+def test_a_busy_region_stores_the_answers_of_a_step_at_one_moment(fleet, monkeypatch):
+    monkeypatch.setattr(feed, "MANY_LOGS", 2)
+    moments, homes = [], fleet.leader(NEAR).program.homes
+    store = Copy.store
+
+    def note(copy, *rest):
+        moments.extend([fleet.world.now] * (copy._homes is homes))
+        return store(copy, *rest)
+
+    monkeypatch.setattr(Copy, "store", note)
+    for step in range(300):
+        flavor = {"id": f"f{step}", "name": f"f{step}", "vcpus": 1, "ram": 1, "disk": 1}
+        fleet.admin.at(fleet.sites[-1]).begin("POST", FLAVORS, {"flavor": flavor})
+        fleet.world.run_for(0.02)
+        if step == 100:
+            moments.clear()
+    assert len(moments) > 12 and len(set(moments)) <= 2 * 4 + 1
 
 
 def test_in_a_large_fleet_only_regions_search_for_a_dead_home(fleet, calls, monkeypatch):
