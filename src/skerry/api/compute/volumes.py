@@ -169,8 +169,10 @@ def _disk_order(disk: Disk) -> DiskOrder:
     if disk.source_type == "snapshot":
         raise unsupported("snapshots of volumes")
     is_plain = disk.device_type in (None, "", "disk") and disk.disk_bus in (None, "", "virtio")
-    if not is_plain or disk.guest_format or disk.no_device or disk.destination_type == "local":
+    if not is_plain or disk.guest_format or disk.no_device:
         raise Invalid("A volume is a virtio disk with no format. Nothing was done.")
+    if disk.destination_type not in ("", "volume"):
+        raise Invalid("A volume's destination_type is volume. Nothing was done.")
     if disk.source_type not in ("volume", "image", "blank") or bool(disk.uuid) == (
         disk.source_type == "blank"
     ):

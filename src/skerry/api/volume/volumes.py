@@ -231,6 +231,8 @@ async def list_all(is_detailed: bool, services: Services, request: Request) -> R
     rows, marker = await pages.page_of(
         request, partial(_read, services, request, canvass, asked, scan)
     )
+    if sent.limit == str(len(rows)) and rows:
+        marker = rows[-1]["id"]  # As in Cinder, a full page has a link even at the end.
     if not is_detailed:
         rows = [{name: row[name] for name in ("id", "name", "links")} for row in rows]
     body = {"volumes": rows} | ({"volumes_links": next_link(request, marker)} if marker else {})
