@@ -91,10 +91,14 @@ def test_a_volume_with_no_zone_goes_to_its_first_server_and_stays(fleet, cinder,
     cinder.detach(volume_id, far).expect(202)
     cinder.wait_for(volume_id, "available")
     assert site.name.encode() in cinder.attach(volume_id, near).expect(400).body
+    cinder.post().expect(413)
+    cinder.delete(volume_id).expect(202)
+    cinder.make("site-002", 5)
 
 
 @pytest.mark.parametrize("then", ["attach", "delete"])
 def test_a_move_that_was_broken_off_is_finished_by_the_next_change(fleet, cinder, site, then):
+    set_limits(fleet, volumes=1)
     volume_id, server_id, send = (
         cinder.make(name="roaming"),
         site.tenant.boot(1, site.name),
@@ -111,12 +115,16 @@ def test_a_move_that_was_broken_off_is_finished_by_the_next_change(fleet, cinder
         cinder.attach(volume_id, server_id).expect(503)
     fleet.world.run_for(30)
     assert cinder.ids("name=roaming") == [volume_id]
+    for name in fleet.sites:
+        cinder.post(name).expect(413, 503)
     if then == "attach":
         cinder.attach(volume_id, server_id).expect(200)
         assert cinder.used() == (1, 1)
+        cinder.post().expect(413)
     else:
         cinder.delete(volume_id).expect(202)
         assert (cinder.get(volume_id).status, cinder.ids(), cinder.used()) == (404, [], (0, 0))
+        cinder.post("site-002").expect(202)
 
 
 def test_a_moved_volume_stays_deleted_while_its_first_site_still_describes_it(fleet, cinder, site):

@@ -318,6 +318,8 @@ class Join(Record, kw_only=True, frozen=True):
     rank: tuple[int, bool, str] = (0, False, "")
     # The version of its latest PortNews. In a site's word, of the latest that it has heard.
     moved_at: int = 0
+    # By site: the part of `returned` that is for that site, as volumes have gone there.
+    passed_on: dict[str, Counts] = {}  # noqa: RUF012 (msgspec copies it)
 
 
 @model(
@@ -392,6 +394,9 @@ class Share(Record, kw_only=True, frozen=True):
     moved_at: int = 0
     # Moved ports that it has deleted, each with the version that brought it, until it has said so.
     gone: dict[str, int] = {}  # noqa: RUF012 (msgspec copies it)
+    # For volumes on their way to other sites. It is neither used nor idle, until it is passed on.
+    promised: Counts = {}  # noqa: RUF012 (msgspec copies it)
+    passed_on: dict[str, Counts] = {}  # noqa: RUF012 (msgspec copies it)
 
 
 @model("plan_use", home="site", key=("project_id", "item_id", "holder_id"))

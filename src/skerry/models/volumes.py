@@ -10,6 +10,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from skerry.mapper import Record, model
+from skerry.models.plans import Counts
 from skerry.models.servers import new_id
 
 # Cinder's types, each with its number of copies.
@@ -151,6 +152,10 @@ class Volume(Record, kw_only=True, frozen=True):
     @property
     def holders(self) -> tuple[str, ...]:
         return (*self.current, self.joining) if self.joining else self.current
+
+    @property
+    def charge(self) -> Counts:
+        return {"volumes": 1, "gigabytes": self.size_gb}
 
     @property
     def status(self) -> str:

@@ -1,5 +1,7 @@
 """A site makes ports, floating addresses and volumes only within what their region has granted."""
 
+from msgspec.structs import replace
+
 from skerry.models.plans import Allowed, Counts, Join, Plan, Share
 
 LOW_SHARE = 3 / 4
@@ -15,8 +17,8 @@ def allowance_of(holder: Join | Share, kind: Allowed) -> int:
 
 
 def idle_in(share: Share, kind: Allowed) -> int:
-    """It is negative if a restore has brought back more than the site may have."""
-    return allowance_of(share, kind) - share.used.get(kind, 0)
+    """It is negative if a restore or a volume's move has brought more than the site may have."""
+    return allowance_of(share, kind) - share.used.get(kind, 0) - share.promised.get(kind, 0)
 
 
 def has_room(share: Share, kind: Allowed, amount: int = 1) -> bool:
@@ -34,3 +36,21 @@ def with_more(counts: Counts, kind: Allowed, more: int) -> Counts:
 
 def highest(one: Counts, other: Counts) -> Counts:
     return one | {kind: count for kind, count in other.items() if count > one.get(kind, 0)}
+
+
+def highest_of_each(one: dict[str, Counts], other: dict[str, Counts]) -> dict[str, Counts]:
+    return one | {site: highest(one.get(site, {}), counts) for site, counts in other.items()}
+
+
+def pass_on(joins: dict[str, Join], before: Join, said: dict[str, Counts]) -> None:
+    """Grant other sites what that one has just returned for them, so that no third can take it."""
+    own = joins[before.site]
+    left = {kind: n - before.returned.get(kind, 0) for kind, n in own.returned.items()}
+    joins[own.site] = replace(own, passed_on=highest_of_each(own.passed_on, said))
+    for site, counts in said.items():
+        for kind, total in counts.items():
+            more = min(total - own.passed_on.get(site, {}).get(kind, 0), left.get(kind, 0))
+            if more > 0:
+                heir = joins.get(site) or Join(project_id=own.project_id, site=site)
+                joins[site] = replace(heir, granted=with_more(heir.granted, kind, more))
+                left[kind] -= more

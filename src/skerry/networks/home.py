@@ -40,7 +40,7 @@ from skerry.models.ports import Trail
 from skerry.net.rpc import any_node
 from skerry.net.topology import Identity
 from skerry.networks import edits, ids, moves, peers, places, protocol, remains, storage
-from skerry.networks.allowances import allowance_of, highest, is_low, limit_of, with_more
+from skerry.networks.allowances import allowance_of, highest, is_low, limit_of, pass_on, with_more
 from skerry.networks.blocks.grants import Grants
 from skerry.networks.confirming import Confirmer
 from skerry.networks.names import changed_parts, find_names, is_large, without_parts
@@ -250,6 +250,7 @@ class PlanHome:
         joins[site] = _covering(join, statement.used)
         # Every site must then ask again, as what it was granted may no longer fit the limit.
         has_come_back = joins[site] != join
+        pass_on(joins, stored[site], said.passed_on)
 
         def free(kind: Allowed, among: dict[str, Join] = joins) -> int:
             return limit_of(plan, kind) - sum(allowance_of(each, kind) for each in among.values())

@@ -30,7 +30,7 @@ from skerry.models.plans import (
 from skerry.models.ports import PortRow, Trail
 from skerry.net.rpc import regions
 from skerry.networks import lost_moves, moves, places, remains, storage
-from skerry.networks.allowances import highest
+from skerry.networks.allowances import highest, highest_of_each
 from skerry.networks.blocks import holding
 from skerry.networks.blocks.grants import apart_from, with_blocks
 from skerry.networks.names import find_names
@@ -231,6 +231,7 @@ def _merge(tx: Transaction, site: str, held: _Held) -> None:
     tx.put(
         with_blocks(later, _make_way(tx, said, held.is_sure), after=earlier),
         granted=highest(known.granted, said.granted),
+        passed_on=highest_of_each(known.passed_on, said.passed_on),
         returned=highest(known.returned, said.returned),
         doubted=said.doubted,
         arrived=(*said.arrived, *(each for each in moved.moved.values() if each.site == site)),

@@ -9,6 +9,7 @@ from skerry.mapper import Reader, Transaction, replace
 from skerry.models.plans import (
     Allowed,
     ChangedItem,
+    Counts,
     Join,
     NetworkNames,
     Plan,
@@ -33,7 +34,7 @@ def as_join(share: Share, site: str) -> Join:
     """Without the allowances that it was granted, which only the region decides."""
     join = Join(project_id=share.project_id, site=site, turn=share.turn, returned=share.returned)
     join = replace(join, blocks=share.blocks, blocks_version=share.blocks_version)
-    join = replace(join, moved_at=share.moved_at)
+    join = replace(join, moved_at=share.moved_at, passed_on=share.passed_on)
     return replace(join, is_joined=share.joined_at > 0, has_ports=share.ports_at > 0)
 
 
@@ -118,6 +119,26 @@ def count(tx: Transaction, project_id: str, kind: Allowed, more: int) -> None:
     share = share_of(tx, project_id)
     freed = with_more(share.freed, kind, -more) if more < 0 else share.freed
     tx.put(share, used=with_more(share.used, kind, more), freed=freed)
+
+
+def promise(tx: Transaction, project_id: str, amounts: Counts) -> None:
+    """What used them is leaving for another site, which will take it with no allowance."""
+    share = share_of(tx, project_id)
+    for kind, n in amounts.items():
+        used, promised = with_more(share.used, kind, -n), with_more(share.promised, kind, n)
+        share = replace(share, used=used, promised=promised, freed=with_more(share.freed, kind, n))
+    tx.put(share)
+
+
+def keep_promise(tx: Transaction, project_id: str, site: str, amounts: Counts) -> None:
+    """Only once it is there, or that site could give the allowance back as idle."""
+    share = share_of(tx, project_id)
+    promised, returned, passed = share.promised, share.returned, share.passed_on.get(site, {})
+    for kind, n in amounts.items():
+        promised, returned = with_more(promised, kind, -n), with_more(returned, kind, n)
+        passed = with_more(passed, kind, n)
+    share = replace(share, promised=promised, returned=returned, turn=tx.revision)
+    tx.put(share, passed_on=share.passed_on | {site: passed})
 
 
 def thaw(tx: Transaction, project_id: str, port_ids: Set[str]) -> None:

@@ -7,7 +7,7 @@ from skerry.models.far_ports import BlockMap
 from skerry.models.formats import V0_9, fleet_uses
 from skerry.models.plans import Blocks, Moves, Plan, PlanCopy, SeenPlan, Share, Use
 from skerry.networks import edits, moves, shares
-from skerry.networks.allowances import highest
+from skerry.networks.allowances import highest, highest_of_each
 from skerry.networks.blocks import spans
 from skerry.networks.blocks.holding import surely_held
 from skerry.networks.peers import tie_wholly_to
@@ -57,6 +57,7 @@ def take(statement: Statement, standing: Standing, settle: Settle, tx: Transacti
         for key, held in surely_held(tx, before).items():
             if key not in join.blocks or spans.without(held, join.blocks[key]):
                 shares.look_again(tx, project_id, key)
+    share = replace(share, passed_on=highest_of_each(share.passed_on, join.passed_on))
     returned = highest(share.returned, standing.join.returned)
     if (share := replace(share, granted=standing.join.granted, returned=returned)) != before:
         tx.put(share)

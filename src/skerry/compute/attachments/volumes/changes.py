@@ -8,6 +8,7 @@ import msgspec
 from skerry.archive.gate import Gate
 from skerry.compute import claims
 from skerry.compute.attachments.volumes import copies, orders, rows
+from skerry.compute.attachments.volumes.moves import end_moves
 from skerry.compute.attachments.volumes.orders import About, Attach, Delete, Detach, Edit, Extend
 from skerry.compute.limits import MAX_METADATA_ITEMS
 from skerry.compute.servers.actions import visible_server
@@ -19,6 +20,7 @@ from skerry.models.servers import Server
 from skerry.models.volumes import ROOT_DEVICE, Volume, VolumeTrail
 from skerry.net.rpc import any_node
 from skerry.net.topology import Identity
+from skerry.networks import shares
 from skerry.networks.asking import STEP_S, serve_at_leader
 from skerry.runtime.batches import until_full
 from skerry.runtime.errors import Conflict, Invalid, NoCapacity, NotFound, TooLarge
@@ -69,7 +71,7 @@ def serve_volumes(homes: Homes, tokens: Tokens, gate: Gate) -> None:
         reconciled_settings(tx, site, takes_more=False)
         if not tx.row(Volume, volume.id):
             if not isinstance(action, Delete):
-                rows.require_quota(tx, volume.project_id, 1, volume.size_gb)
+                shares.confirmed_copy(tx, volume.project_id, for_ports=True)  # So lists ask here.
             rows.charge(tx, volume.project_id, 1, volume.size_gb)
             tx.put(VolumeTrail(id=volume.id, site=site))
         match action:
@@ -96,7 +98,7 @@ def serve_volumes(homes: Homes, tokens: Tokens, gate: Gate) -> None:
         if volume.current or goes_to == site:
             raise elsewhere(volume.id, site)
         if not volume.goes_to:
-            rows.charge(tx, volume.project_id, -1, -volume.size_gb)
+            shares.promise(tx, volume.project_id, volume.charge)
         return tx.put(volume, goes_to=goes_to, updated_at=tx.now_ms)
 
     async def give(_: Identity, asked: tuple[About, str]) -> Volume:
@@ -121,6 +123,7 @@ def serve_volumes(homes: Homes, tokens: Tokens, gate: Gate) -> None:
         orders.ARRIVED, lambda r, ids: [i for i in ids if r.row(VolumeTrail, i)], any_node
     )
     serve_at_leader(homes, orders.GIVE, give)
+    end_moves(homes)
 
 
 def _visible(

@@ -3,7 +3,6 @@
 import asyncio
 from collections import Counter
 from collections.abc import Callable
-from contextlib import suppress
 from functools import partial
 from typing import TypeVar
 
@@ -11,7 +10,7 @@ from skerry.compute import claims
 from skerry.compute.agents import images
 from skerry.compute.agents.protocol import VOLUME_IMAGE, VOLUME_ORDERS, VOLUME_REPORTS, ImageSource
 from skerry.compute.agents.sessions import ARCHIVED_WITHIN_S, Sessions, is_agent_of, require_hosts
-from skerry.compute.attachments.volumes import copies, orders, rows
+from skerry.compute.attachments.volumes import copies, rows
 from skerry.compute.site.settings import require_all_known
 from skerry.compute.site.standing import Standing
 from skerry.identity import Tokens
@@ -20,11 +19,9 @@ from skerry.mapper.large_tables import resumable
 from skerry.models.directory import Image
 from skerry.models.hosts import Host
 from skerry.models.servers import Server
-from skerry.models.volumes import Volume, VolumeClaim, VolumeOrder, VolumeReport, VolumeTrail
+from skerry.models.volumes import Volume, VolumeClaim, VolumeOrder, VolumeReport
 from skerry.net.topology import Identity
-from skerry.networks.asking import STEP_S
-from skerry.runtime import errands
-from skerry.runtime.errors import Conflict, Forbidden, SkerryError
+from skerry.runtime.errors import Conflict, Forbidden
 from skerry.runtime.repeating import repeat
 
 T = TypeVar("T")
@@ -32,8 +29,6 @@ T = TypeVar("T")
 ROUND_S = 2.0
 # A host whose copy has failed is not asked to make it again for so long.
 SHUNNED_MS = 15_000
-# By then, no list that missed a volume at its new site is still reading its old one.
-MOVE_ENDS_MS = 2000 * errands.TIMEOUT_S
 AT_ONCE = 32
 # A host sends or takes so many new copies at a time, which leaves its guests some of its disk.
 COPYING_AT_ONCE = 4
@@ -45,12 +40,8 @@ class VolumeHosts:
     def __init__(
         self, homes: Homes, tokens: Tokens, sessions: Sessions, standing: Standing
     ) -> None:
-        self._homes, self._tokens, self._sessions, self._standing = (
-            homes,
-            tokens,
-            sessions,
-            standing,
-        )
+        self._homes, self._tokens = homes, tokens
+        self._sessions, self._standing = sessions, standing
         self._has_news = asyncio.Event()
         # The hosts that were out of service when the last look found nothing to do.
         self._unfit: set[str] | None = None
@@ -65,10 +56,8 @@ class VolumeHosts:
     async def _orders(self, peer: Identity, asked: tuple[int, str]) -> list[VolumeOrder]:
         self._require_own(peer, asked[0], {asked[1]})
         homes, name = self._homes, asked[1]
-        held, at = (
-            homes.local.query(VolumeClaim).where(host=name),
-            copies.address_of(homes.local, name),
-        )
+        held = homes.local.query(VolumeClaim).where(host=name)
+        at = copies.address_of(homes.local, name)
         moved = [claim.volume_id for claim in held if claim.order.addresses.get(name, at) != at]
         await self._in_batches(_order_again, moved)
         told = [claim.order for claim in held]
@@ -124,8 +113,6 @@ class VolumeHosts:
             busy = Counter(name for v in due if v.joining for name in (v.front, v.joining))
             ids = [volume.id for volume in sorted(due, key=lambda volume: len(volume.current))]
             await self._in_batches(partial(self._mend_each, busy), ids)
-        if leaving := local.query(Volume).where(goes_to__gte="").limit(AT_ONCE).all():
-            await asyncio.gather(*map(self._end_move, leaving))
 
     def _mend_each(self, busy: Counter[str], ids: list[str], tx: Transaction) -> None:
         require_all_known(tx, self._homes.site)
@@ -137,15 +124,11 @@ class VolumeHosts:
     def _with_joiner(
         self, tx: Transaction, room: copies.Room, busy: Counter[str], volume: Volume
     ) -> Volume:
-        if (
-            volume.joining
-            or volume.is_new
-            or volume.fault
-            or not copies.working(tx, volume.current)
-        ):
+        if volume.joining or volume.is_new or volume.fault:
             return volume
-        is_ready = copies.working(tx, [volume.front]) and busy[volume.front] < COPYING_AT_ONCE
-        if not is_ready or len(_staying(tx, volume.current)) >= volume.copies:
+        is_ready = copies.working(tx, [volume.front]) and copies.working(tx, volume.current)
+        is_short = len(_staying(tx, volume.current)) < volume.copies
+        if not (is_ready and is_short and busy[volume.front] < COPYING_AT_ONCE):
             return volume
         held, ranked = copies.claims_of(tx, volume.id), []
         for name, free_gb in room.free.items():
@@ -161,22 +144,6 @@ class VolumeHosts:
         room.free[name] -= volume.size_gb - has_gb
         busy.update((volume.front, name))
         return replace(volume, joining=name)
-
-    async def _end_move(self, volume: Volume) -> None:
-        def end(tx: Transaction) -> None:
-            if tx.now_ms - volume.updated_at > MOVE_ENDS_MS:
-                tx.delete(volume)
-                tx.put(VolumeTrail(id=volume.id, site=site.name))
-
-        site = self._homes.topology.group(volume.goes_to or "")
-        with suppress(SkerryError):
-            arrived = (
-                []
-                if site.retired
-                else await self._homes.read(site.name, orders.ARRIVED, [volume.id], STEP_S)
-            )
-            if arrived or site.retired:
-                await self._homes.write_now(end)
 
 
 def _order_again(ids: list[str], tx: Transaction) -> None:
