@@ -64,12 +64,16 @@ class Keeper(Tenant):
         await self.change("attach", volume, "in-use", "POST", attachments, attach)
         extend = {"os-extend": {"new_size": 2}}
         await self.change("extend", volume, "in-use", "POST", f"{volume}/action", extend)
-        await self.change("detach", volume, "available", "DELETE", f"{attachments}/{volume_id}", None)
+        await self.change(
+            "detach", volume, "available", "DELETE", f"{attachments}/{volume_id}", None
+        )
         await self.call("DELETE", volume, None, "delete")
         far = await self.boot("", availability_zone=self.sites[-1])
         roaming = (await self.volume(None, "create with no zone")).rpartition("/")[2]
         attach = {"volumeAttachment": {"volumeId": roaming, "delete_on_termination": True}}
-        await self.call("POST", f"{far}/os-volume_attachments", attach, "attach that at another site")
+        await self.call(
+            "POST", f"{far}/os-volume_attachments", attach, "attach that at another site"
+        )
         root = {"source_type": "image", "uuid": self.server["imageRef"], "boot_index": 0}
         root |= {"destination_type": "volume", "volume_size": 10, "delete_on_termination": True}
         booted = await self.boot("launch with a new root volume", block_device_mapping_v2=[root])

@@ -18,6 +18,11 @@ from tests.operations import last_release
 from tests.operations.wire import shapes
 from tests.operations.wire.differences import differences
 
+_ALLOWANCES = (
+    *("Join.granted", "Join.returned", "Readiness.needs_room_for", "Recall.kind", "Want.kind"),
+    *("Share.freed", "Share.granted", "Share.overdrawn", "Share.returned", "Share.used"),
+    *("Standing.overdrawn", "Statement.used", "reply compute.count_ports"),
+)
 HARMLESS_FROM_OLD = {
     # 0.8.0 always sends False there, which is what this release must read of it.
     "Cursor.knows_gate: is given sets_aside",
@@ -35,6 +40,8 @@ HARMLESS_FROM_NEW = {
     "SettingsChange.name_servers: one too many",
     # No guest moves live until the upgrade has ended. An old leader refuses the action.
     *("Act.action: MigrateLive is unknown", "Server.status: MIGRATING is unknown"),
+    # No site has volumes, or a limit on them, until the upgrade has ended.
+    *(f"{field}: {kind} is unknown" for field in _ALLOWANCES for kind in ("volumes", "gigabytes")),
     # It is always empty.
     "News.keepsakes: raw is unknown",
     # No project is pooled until the upgrade has ended.

@@ -85,7 +85,8 @@ async def change(services: Services, request: Request, volume_id: str, action: A
 async def send(
     services: Services, request: Request, action: Action, site: str, about: About
 ) -> orders.Done:
-    attempt = partial(services.homes.write, site, orders.CHANGE, (about, action))
+    asked = orders.Change(about.token, about.volume_id, about.arrival, action=action)
+    attempt = partial(services.homes.write, site, orders.CHANGE, asked)
     done = await services.networks.when_ready(request.caller, site, attempt)
     if done[1]:
         services.listing.note_write(done[1])
@@ -100,10 +101,9 @@ async def bring(services: Services, request: Request, volume_id: str, site: str)
             return about
         if about.arrival or services.homes.topology.group(home).number != site_number_of(volume_id):
             raise elsewhere(volume_id, home)
+        asked = orders.Give(about.token, volume_id, goes_to=site)
         left_s = time_left(services.homes.runtime.clock)
-        gone = await services.homes.rpc.call_group(
-            home, orders.GIVE, (about, site), left_s, PATIENCE_S
-        )
+        gone = await services.homes.rpc.call_group(home, orders.GIVE, asked, left_s, PATIENCE_S)
         return replace(about, arrival=gone)
 
     about = await _at_its_site(services, request, volume_id, give)

@@ -62,8 +62,8 @@ def serve_volumes(homes: Homes, tokens: Tokens, gate: Gate) -> None:
         rows.vouch(tx, tokens, volume.id, caller.user_id, order.token)
         return volume
 
-    def change(tx: Transaction, asked: tuple[About, orders.Action]) -> orders.Done:
-        (about, action), caller = asked, tokens.check(asked[0].token)
+    def change(tx: Transaction, about: orders.Change) -> orders.Done:
+        action, caller = about.action, tokens.check(about.token)
         # The server first, as an endpoint fetches a volume that is not found.
         server = _changeable(tx, caller, action) if isinstance(action, Attach | Detach) else None
         volume = _visible(tx, site, caller, about)
@@ -90,9 +90,9 @@ def serve_volumes(homes: Homes, tokens: Tokens, gate: Gate) -> None:
                 _detach(tx, server, volume)
         return volume, server and tx.get(Server, server.id)
 
-    def leave(about: About, goes_to: str, tx: Transaction) -> Volume:
+    def leave(about: orders.Give, tx: Transaction) -> Volume:
         go_on(tx, site)
-        caller = tokens.check(about.token)
+        caller, goes_to = tokens.check(about.token), about.goes_to
         volume = _visible(tx, site, caller, About(about.token, about.volume_id), goes_to)
         caller.require("member", volume.project_id)
         if volume.current or goes_to == site:
@@ -101,8 +101,8 @@ def serve_volumes(homes: Homes, tokens: Tokens, gate: Gate) -> None:
             shares.promise(tx, volume.project_id, volume.charge)
         return tx.put(volume, goes_to=goes_to, updated_at=tx.now_ms)
 
-    async def give(_: Identity, asked: tuple[About, str]) -> Volume:
-        volume = await homes.write_now(partial(leave, *asked))
+    async def give(_: Identity, about: orders.Give) -> Volume:
+        volume = await homes.write_now(partial(leave, about))
         await gate.wait(volume.revision, STEP_S)  # Or a restore could bring back an empty twin.
         return volume
 

@@ -48,6 +48,14 @@ class About(Struct, frozen=True):
     arrival: Volume | None = None
 
 
+class Change(About, frozen=True, kw_only=True):
+    action: Action
+
+
+class Give(About, frozen=True, kw_only=True):
+    goes_to: str
+
+
 class Make(Struct, frozen=True):
     token: str
     new: NewVolume
@@ -79,10 +87,10 @@ Done = tuple[Volume, Server | None]
 Found = tuple[list[Volume], str | None]
 
 MAKE = Procedure[Make, Volume]("compute.make_volume", Make, Volume)
-CHANGE = Procedure[tuple[About, Action], Done]("compute.change_volume", tuple[About, Action], Done)
+CHANGE = Procedure[Change, Done]("compute.change_volume", Change, Done)
 SHOW = Procedure[About, Volume]("compute.show_volume", About, Volume)
 SCAN = Procedure[Scan, Found]("compute.volumes", Scan, Found)
 # At a site's leader: give a volume with no copies to that site, for good.
-GIVE = Method[tuple[About, str], Volume]("compute.give_volume", tuple[About, str], Volume)
+GIVE = Method[Give, Volume]("compute.give_volume", Give, Volume)
 # Which of these volumes have come to the asked site.
 ARRIVED = Procedure[list[str], list[str]]("compute.arrived_volumes", list[str], list[str])
