@@ -127,6 +127,14 @@ def test_changes_that_queued_before_their_project_was_paced_leave_room_too(route
 
 
 @pytest.mark.slow
+def test_a_flood_of_status_calls_pays_for_their_confirmations_too():
+    case = next(case for case in CASES if str(case) == f"GET {COMPUTE}/servers/{{server}}")
+    for seed in range(1, 4):
+        with counted_fleet(seed) as fleet:
+            assert flood(fleet, case)[0] < MOST_SHARE
+
+
+@pytest.mark.slow
 def test_a_leader_paces_a_flood_of_console_urls_that_its_follower_passes_on():
     case = next(case for case in CASES if "os-getSerialConsole" in str(case))
     for seed in range(2, 8):

@@ -112,3 +112,37 @@ def flood(world, node, project_id, seconds):
         door.wait(turn, CHANGE, lambda _: node.loop.call_later(0.5, door.leave, turn))
 
     steadily(world, 1500, seconds, lambda _: node.call(ask))
+
+
+def test_it_answers_a_crowd_of_polls_in_a_few_passes(make_fleet, monkeypatch):
+    fleet = make_fleet(1, sites=1)
+    node = fleet.leader(SITE)
+    tenant = fleet.new_tenant("web").at(node)
+    path = f"{COMPUTE}/servers/{tenant.boot()}"
+    starve(node, monkeypatch)
+    before = node.runtime.counts["store_reads"]
+    passes, door = [], node.program.homes.rpc.door
+    pass_glances = door._pass_glances
+    monkeypatch.setattr(door, "_pass_glances", lambda: passes.append(pass_glances()))
+    node.pause()
+    polls = [tenant.begin("GET", path) for _ in range(60)]
+    fleet.world.run_for(0.1)
+    node.resume()
+    assert share(polls, 200) == 1 and node.runtime.counts["store_reads"] >= before + 60
+    assert 0 < len(passes) <= 3
+
+
+def test_a_poll_that_would_wait_for_seconds_is_refused_at_once(make_fleet, monkeypatch):
+    fleet = make_fleet(1)
+    node = fleet.leader(SITE)
+    tenant = fleet.new_tenant("web").at(node)
+    path = f"{COMPUTE}/servers/{tenant.boot(site='site-002')}"
+    fleet.cut("site-002")
+    starve(node, monkeypatch)
+    first = [tenant.begin("GET", path) for _ in range(40)]
+    fleet.world.run_for(0.005)
+    starve(node, monkeypatch)
+    fleet.world.run_for(1.2)
+    late = [tenant.begin("GET", path)]
+    assert not all(call.done for call in first)
+    assert share(late, 429) == 1 and took_s(late, 50) < 0.1

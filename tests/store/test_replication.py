@@ -269,3 +269,31 @@ def test_a_leader_keeps_its_place_when_every_replica_is_short_of_cpu(world):
     starve(world, group.nodes, 10)
     assert leader.runtime.strain.shed_share > 0
     assert group.leader() is leader and group.status(leader).term == 2
+
+
+def test_after_one_slow_read_no_read_waits_for_a_follower_that_is_stopped(group):
+    took_s = []
+    for _ in range(6):
+        leader, eager, _ = group.roles()
+        eager.pause()
+        (read := group.begin(leader, "get")).result(within_s=0.3)
+        took_s.append(read.ended_at - read.began_at)
+        eager.resume()
+        group.world.run_for(0.33)
+    assert max(took_s[1:]) < 0.01
+
+
+def test_reads_that_always_overlap_still_date_the_replica(group):
+    _, follower, _ = group.roles()
+    replica, ages_s = group.replica(follower), []
+
+    def read(_=None):
+        ages_s.append(follower.runtime.clock.monotonic() - replica.synced_from)
+        if len(ages_s) < 200:
+            replica.after_sync(read, 1)
+
+    follower.call(read)
+    group.world.run_for(0.00005)
+    follower.call(read)
+    group.world.run_until(lambda: len(ages_s) >= 200)
+    assert max(ages_s[10:]) < 0.005

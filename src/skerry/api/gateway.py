@@ -68,7 +68,7 @@ class Gateway:
         # Where each request but a glance goes. It leads to `serve`, and in a worker not at once.
         self.usual_way: Callable[[Request, Respond, float], None] = self.serve
         self._standing = tokens.copy.standing
-        self.may_glance: Callable[[], bool] = self._standing.is_level
+        self.may_glance: Callable[[], bool] = self._standing.has_looked
         # A worker's way to wait until its copy has all that its node had.
         self.after_level: Callable[[_Then, float], None] | None = None
         self._deadlines: dict[asyncio.Task[Any], float] = {}
@@ -146,20 +146,23 @@ class Gateway:
         self._workers.run(self._serve(visit))
 
     def _wait_to_glance(self, visit: _Visit, then: _Then | NotFound) -> None:
+        """All of it is charged, or a flood's pace would allow for only its answers."""
+
         def end_wait(refusal: Overloaded | None) -> None:
+            previous = ticket.set(turn)
             if refusal:
                 self._finish(visit, self._response_to(refusal, request))
             elif isinstance(then, NotFound):
                 self._find_gone(visit, then)
             else:
-                try:
-                    self._after_sync(then, visit.began_at + TIMEOUT_S - self._now())
-                except SkerryError as failure:
-                    then(failure)
+                self._confirm(visit, then, self._after_sync)
+            ticket.reset(previous)
 
         request = visit.request
         kind = POLLING_GLANCE if self.porter.is_new(request.params["id"]) else GLANCE
-        self._door.wait(Ticket(request.caller.project_id, False, visit.began_at), kind, end_wait)
+        previous = ticket.set(turn := Ticket(request.caller.project_id, False, visit.began_at))
+        self._door.wait(turn, kind, end_wait)
+        ticket.reset(previous)
 
     def _ticket_for(self, request: Request, route: Route, began_at: float) -> tuple[Ticket, Kind]:
         # Each public route queues alone, so that a storm of logins fails no health check.
@@ -180,10 +183,16 @@ class Gateway:
         return Ticket(project_id, kind.is_spared, began_at), kind
 
     def _find_gone(self, visit: _Visit, error: NotFound) -> None:
-        if not self.after_level:
+        if not self.after_level and self._standing.is_level():
             return self._answer_gone(visit, error)
-        left_s = visit.began_at + TIMEOUT_S - self._now()
-        self.after_level(partial(self._glance_again, visit), left_s)
+        after = self.after_level or self._after_sync
+        self._confirm(visit, partial(self._glance_again, visit), after)
+
+    def _confirm(self, visit: _Visit, then: _Then, after: Callable[[_Then, float], None]) -> None:
+        try:
+            after(then, visit.began_at + TIMEOUT_S - self._now())
+        except SkerryError as failure:
+            then(failure)
 
     def _glance_again(self, visit: _Visit, failure: SkerryError | None) -> None:
         """The copy may have been replaced while it was brought level."""

@@ -11,8 +11,9 @@ import time
 
 # The ten seconds have room for this much, so a shorter wait is not counted.
 FREE_S = 0.5
-# The kernel is asked this seldom once requests have been read on time for `FREE_S`.
-ASK_EVERY_S = 0.05
+# The kernel is asked this seldom once requests have been read on time for `FREE_S`. So one that it
+# is not asked about has waited for little more than these two.
+ASK_EVERY_S, ON_TIME_S = 0.25, 0.05
 # Linux's `tcp_info`, as far as `tcpi_last_data_recv`.
 _MS_SINCE_DATA = struct.Struct("52xI")
 
@@ -41,7 +42,7 @@ class UnreadTime:
             return 0.0
         unread_s = _MS_SINCE_DATA.unpack(info)[0] / 1000 if info else 0.0
         # A long gap may have been a stall, and the first bytes read after one may be the newest.
-        if unread_s >= ASK_EVERY_S or now - self._asked_at > FREE_S:
+        if unread_s >= ON_TIME_S or now - self._asked_at > FREE_S:
             self._on_time_since = now
         self._asked_at = now
         self._next_ask_at = now + ASK_EVERY_S if now - self._on_time_since > FREE_S else now

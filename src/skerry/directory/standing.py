@@ -74,14 +74,14 @@ class Standing:
         self.acceptance = Acceptance(homes)
 
     def is_level(self) -> bool:
-        return self._homes.is_worker or (self._age_s() <= TRUST_S and self._has_looked())
+        return self._homes.is_worker or (self._age_s() <= TRUST_S and self.has_looked())
 
     def is_level_for_errand(self) -> bool:
         """As of the request's arrival, so that one on a slow node needs just one confirmation."""
         if self.is_level():
             return True
         waited_s = max(0.0, self._now() - errand.get().began_at)
-        return self._age_s() - waited_s <= TRUST_S and self._has_looked()
+        return self._age_s() - waited_s <= TRUST_S and self.has_looked()
 
     def renew(self) -> None:
         """Confirm ahead of time, so that a busy node's requests never wait for it."""
@@ -99,7 +99,7 @@ class Standing:
         deadline = deadline_within(homes.runtime.clock, PATIENCE_S)
         await homes.sync(PATIENCE_S)
         self._confirmed_from = max(self._confirmed_from, asked_at)
-        while not self._has_looked():
+        while not self.has_looked():
             if self._now() >= deadline:
                 raise _behind(homes.group)
             await asyncio.sleep(POLL_S)
@@ -162,7 +162,8 @@ class Standing:
     def _age_s(self) -> float:
         return self._now() - max(self._confirmed_from, self._replica.synced_from)
 
-    def _has_looked(self) -> bool:
+    def has_looked(self) -> bool:
+        """With a read that a quorum has confirmed, this makes the copy level for that read."""
         is_recent = self._looked_from >= self._replica.working_since
         return is_recent and not self._missed.are_known_elsewhere()
 

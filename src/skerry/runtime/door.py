@@ -28,13 +28,16 @@ from skerry.runtime import Runtime
 from skerry.runtime.budget import Budget
 from skerry.runtime.charges import Ticket
 from skerry.runtime.errors import Overloaded, SkerryError, Unavailable
-from skerry.runtime.lanes import Gate, Kind, Lane, Then
+from skerry.runtime.lanes import CHANGE, POLL, Gate, Kind, Lane, Then
 from skerry.runtime.strain import LATE_S
 
 MAX_TURNS, FEWEST_TURNS = 48, 3
 MAX_TURNS_A_PROJECT = 24
 MAX_TURNS_REINED, REINED_FOR_S = 6, 5.0
-GLANCES_A_PASS, FEWEST_GLANCES = 32, 2
+# Also on a slow core: they share one confirmation, and each costs little more than its refusal.
+GLANCES_A_PASS = 32
+# While changes are refused, a glance that is no poll counts as so many.
+DEAR_GLANCE = 4
 # A lane may take only as many places as are still free, so others always find some.
 MAX_WAITING = 2048
 REVIEW_EVERY_S, LOOK_EVERY_S = 0.05, 0.25
@@ -58,6 +61,8 @@ MOST_UNPAID, DEAR_REFUSAL = 0.1, 4
 STARVED, STARVED_QUEUE = 3.0, 20
 # That ends once it has refused nothing for the first. Its markers come seldom, so that turns last.
 STARVED_FOR_S, STARVED_MARK_S = 3.0, 1.0
+# A poll that would join a lane behind one that has waited so long is refused at once.
+STARVED_POLL_S = 1.0
 # For workers to start or a leader to be elected, and then to work off what has gathered.
 RELIEF_S = 3.0
 # Most requests end sooner than this, and then no marker is needed.
@@ -82,7 +87,7 @@ class Door:
         self._charges, self._counts = runtime.charges, runtime.counts
         self._paced, self._seen = runtime.charges.paced, runtime.charges.seen
         self._turns = Gate(MAX_TURNS, FEWEST_TURNS)
-        self._glances = Gate(GLANCES_A_PASS, FEWEST_GLANCES)
+        self._glances = Gate(GLANCES_A_PASS, GLANCES_A_PASS)
         self._lanes: dict[tuple[str, Kind], Lane] = {}
         self._running: dict[Ticket, None] = {}
         self._running_of: dict[str, int] = {}
@@ -91,6 +96,7 @@ class Door:
         # A marker has passed these, and they count only against their own projects.
         self._lingering: dict[Ticket, None] = {}
         self._glanced = self._peak = 0
+        self._glance_permits = 1
         self._peaks = deque([0] * LOOKS, maxlen=LOOKS)
         self._stands_since = self._looked_at = self._now()
         self._slowness, self._most_each, self._flood_permits = 1.0, MAX_TURNS_A_PROJECT, 1
@@ -160,6 +166,8 @@ class Door:
         if self._is_starved and not kind.is_spared:
             is_shut = bool(lane and lane.waiting) or len(gate.order) >= 2 * gate.places
             self._starved_at = self._now() if is_shut else self._starved_at
+        elif self._is_starved and kind is POLL and lane and lane.waiting:
+            is_shut = self._now() - lane.waiting[0][0].since > STARVED_POLL_S
         if not is_shut and lane and lane.waiting:
             if lane.is_crowded():
                 if (now := self._now()) - lane.crowded_at > FORGIVEN_AFTER_S * self._slowness:
@@ -194,7 +202,6 @@ class Door:
             self._starved_at = self._now()
         self.is_shutting = self._is_starved or bool(self.overrun)
         self._turns.fit(strain.narrowing)
-        self._glances.fit(strain.narrowing)
         self._most_each = min(self._turns.places, MAX_TURNS_A_PROJECT)
 
     def _rein_in(self, project_id: str) -> None:
@@ -224,7 +231,7 @@ class Door:
     def _pass_glances(self) -> None:
         gate, self._glanced, self._is_passing = self._glances, 0, False
         while self._glanced < gate.places and (taken := gate.take(self._is_due)):
-            self._glanced += 1
+            self._glanced += 1 if taken[0].kind.is_spared else self._glance_permits
             self._begin(taken[0], taken[2])
         if gate.order and self._glanced >= gate.places:
             self._pass_soon()
@@ -319,6 +326,7 @@ class Door:
             self._trim(lane, now, is_refusing)
         if not self._lanes:
             self._peaks.extend([0] * LOOKS)
+        self._glance_permits = DEAR_GLANCE if any(k is CHANGE for _, k in self.overrun) else 1
         self._is_reviewing, self.is_shutting = False, self._is_starved or bool(self.overrun)
         self._review_soon()
 

@@ -16,7 +16,7 @@ from skerry.store.interface import Change
 # Old changes are kept up to the first two bounds, and recent ones up to the others.
 MIN_KEPT_CHANGES, MIN_KEPT_BYTES = 2048, 8 << 20
 MAX_KEPT_CHANGES, MAX_KEPT_BYTES = 100_000, 128 << 20
-_REVISION, _KEY = attrgetter("revision"), attrgetter("key")
+_REVISION, _KEY, _CHANGES = attrgetter("revision"), attrgetter("key"), attrgetter("changes")
 
 Notify = Callable[[list[Change] | None], None]
 
@@ -84,7 +84,7 @@ class Feeds:
                 notify(None)
 
     def trim(self, keep_after: int) -> None:
-        for feed in self._feeds.values():
+        for feed in filter(_CHANGES, self._in_order):
             is_short = len(feed.changes) <= MIN_KEPT_CHANGES
             if is_short and feed.totals[-1] - feed.totals[0] <= MIN_KEPT_BYTES:
                 continue

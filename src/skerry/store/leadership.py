@@ -40,6 +40,8 @@ BEATS_BETWEEN_ACKS = 3
 PROMPT_FOR_S = 10.0
 # No lack of CPU explains a sync that takes this long.
 STUCK_DISK_S = 8.0
+# A timer adds to what each read costs, so reads have one only for so long after a slow one.
+WARY_FOR_S = 60.0
 
 
 @dataclass(slots=True)
@@ -91,6 +93,8 @@ class Leadership:
         # The successor and the cause of a hand-over that has begun; the caller logs and clears it.
         self.hand_over_news: tuple[str, str] | None = None
         self.needs_flush = True
+        # Set by the caller: its core is so full that its own turns make reads slow.
+        self.is_busy = False
         self.beat_at = now + timing.heartbeat_s
         self.hedge_at = self._hand_over_until = math.inf
         # The steward's wish for a tick.
@@ -105,7 +109,7 @@ class Leadership:
         self._reads: deque[tuple[int, float, Follower | None, int]] = deque()
         self._asks_everybody = True
         self._told_successor = self._may_be_deaf = False
-        self._health_asked_at = -math.inf
+        self._health_asked_at = self._wary_until = -math.inf
         self.roll = Roll(timing)
         self._adopt(self._log.config)
         # Logs are compared by term alone, so founders that were told different voters would never
@@ -116,7 +120,10 @@ class Leadership:
     @property
     def alarm_at(self) -> float:
         """When it needs a tick, apart from its heartbeats."""
-        return self.hedge_at if self.hedge_at < self.review_at else self.review_at
+        due = self.hedge_at if self.hedge_at < self.review_at else self.review_at
+        if self._reads and self._reads[0][1] < self._wary_until and not self._asks_everybody:
+            return min(due, self._reads[0][1] + self._timing.hedge_s)
+        return due
 
     def held_s(self, now: float) -> float:
         """How long past their time laggards have been holding a commit up."""
@@ -156,7 +163,6 @@ class Leadership:
     def confirm(self, reader: Follower | None, ticket: int, now: float) -> None:
         if reader and self.is_quorum_with(reader):
             return self._answer(reader, ticket, now)
-        # Reads have no timer of their own: the next read or heartbeat notices a slow follower.
         if self._reads and now - self._reads[0][1] > self._timing.hedge_s:
             self._ask_everybody()
         self._probed += 1
@@ -414,6 +420,8 @@ class Leadership:
         confirmed, reads = self.echoed_by_a_quorum(), self._reads
         if not reads or reads[0][0] > confirmed or self._log.commit < self.first_index:
             return
+        if now - reads[0][1] > self._timing.hedge_s:
+            self._wary_until = -math.inf if self.is_busy else now + WARY_FOR_S
         # While a write waits, a follower that only echoes quickly must not crowd out the rest.
         if self._asks_everybody and self._log.commit == self._log.last:
             self._keep_eager(lambda follower: follower.echoed)

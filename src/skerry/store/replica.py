@@ -52,8 +52,8 @@ from skerry.store.witnesses.polls import WitnessPolls
 from skerry.store.writer import LogWriter
 
 T = TypeVar("T")
-# A read's ticket, its deadline, and whom to tell how it ended.
-Reader = tuple[int, float, Callable[[Refused | None], None]]
+# A read's ticket, when it was asked, its deadline, and whom to tell how it ended.
+Reader = tuple[int, float, float, Callable[[Refused | None], None]]
 
 MAX_WAITING_READS = 16_384
 LOCAL_PATIENCE_S = 8.0
@@ -94,7 +94,7 @@ class Replica:
         self._duties: list[Callable[[], Coroutine[Any, Any, None]]] = []
         self._duty_tasks: list[asyncio.Task[None]] = []
         self._readers: deque[Reader] = deque()
-        self._latest_read, self.synced_from = (0, -math.inf), -math.inf
+        self.synced_from = -math.inf
         self._readers_alarm = Alarm(self._expire_readers)
         self._known: tuple[str | None, bool, bool, str | None] = (None, False, False, None)
         self._leaderless_since = now
@@ -272,8 +272,7 @@ class Replica:
         if len(readers) >= MAX_WAITING_READS:
             raise Overloaded("Too many reads are waiting. Try again shortly.")
         deadline = now + timeout_s
-        self._latest_read = (ticket := self.raft.ask_read()), now
-        readers.append((ticket, deadline, then))
+        readers.append((self.raft.ask_read(), now, deadline, then))
         self._runtime.counts["store_reads"] += 1
         if deadline < self._readers_alarm.due:
             self._readers_alarm.set(deadline, now)
@@ -553,7 +552,9 @@ class Replica:
             self._reflexes.review()
         strain = self._runtime.strain
         raft.is_late, raft.is_starved = strain.was_late_lately, strain.shed_share > 0
-        self._log_hand_over()
+        if raft.leadership:
+            raft.leadership.is_busy = self._runtime.charges.stretch > 1
+            self._log_hand_over()
         self._change_role(now)
         if not self._withdrawn:
             self._witness_polls.announce()
@@ -664,20 +665,19 @@ class Replica:
         applied = self.raft.log.committed_position
         while indexes and indexes[0][1] <= applied:
             ticket, _ = indexes.popleft()
-            if ticket >= self._latest_read[0]:
-                self.synced_from = self._latest_read[1]
             while readers and readers[0][0] <= ticket:
-                readers.popleft()[2](None)
+                _, self.synced_from, _, then = readers.popleft()
+                then(None)
 
     def _expire_readers(self) -> None:
         now = self._now()
         self._fail_readers(now)
-        due = min((deadline for _, deadline, _ in self._readers), default=math.inf)
+        due = min((deadline for _, _, deadline, _ in self._readers), default=math.inf)
         self._readers_alarm.set(max(due, now + RESOLUTION_S), now)
 
     def _fail_readers(self, due_by: float) -> None:
         for _ in range(len(self._readers)):
-            _, deadline, then = reader = self._readers.popleft()
+            _, _, deadline, then = reader = self._readers.popleft()
             if deadline <= due_by:
                 self._loop.call_soon(then, self.unavailable())
             else:
