@@ -5,6 +5,8 @@ import pytest
 from skerry.agent.guard.protocol import Order
 from skerry.agent.guard.service import _after
 from skerry.compute.filters import FILTERS, FilterPoll
+from skerry.compute.filters.protocol import HeldFilters
+from skerry.models.filters import Filters
 from skerry.models.hosts import Address
 from skerry.models.ports import SHARED_OUTLET, Outlet
 from tests.compute.test_adoption import go_back
@@ -105,3 +107,30 @@ def test_no_restore_gives_a_host_back_a_rule_that_it_has_dropped(fleet, boot, ne
     go_back(west.site, backup)
     after = west.filters
     assert after.groups and (22, 22) not in ports_in(after)
+
+
+def test_nor_does_one_from_archives_that_had_stalled(fleet, boot, neutron):
+    web = neutron.make("security_group", name="web")
+    rule = neutron.allow(web, **SSH).expect(201).json["security_group_rule"]
+    west, held = boot(WEST, neutron.network(), **in_groups("web")), HeldFilters()
+    agent, backup, enforced = west.site.agent, back_up(west.site), Filters()
+
+    def renewed_ports():
+        nonlocal enforced
+        agent.run(held.renew(agent.program._rpc, frozenset([west.host]), {}))
+        enforced = _after(enforced, Order("site0", held.news.filters, frozenset([west.id])))
+        return [each.ports for group in enforced.groups.values() for each in group.rules]
+
+    assert (22, 22) in renewed_ports()
+    prompt, agent.drive.sync_s = agent.drive.sync_s, (20.0, 20.0)
+    neutron.delete("security_group_rule", rule).expect(204)
+    assert (22, 22) not in renewed_ports()
+    agent.power_off()
+    agent.drive.sync_s = prompt
+    fleet.cut(WEST)
+    go_back(west.site, backup)
+    for _ in range(3):
+        assert (ports := renewed_ports()) and (22, 22) not in ports
+    fleet.heal()
+    fleet.world.run_for(15)
+    assert (22, 22) not in renewed_ports() and held.news.plans_at > west.site.store.restored_at

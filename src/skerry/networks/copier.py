@@ -396,8 +396,9 @@ class Copier:
         homes = self._homes
         if not self._is_watching:
             self._is_watching = True
-            for kind in (Share, NetworkNames, ChangedItem, Project):
+            for kind in (Share, NetworkNames, ChangedItem):
                 homes.watch(kind, self._note)
+            homes.watch(Project, self._note_projects)
             homes.watch(Use, self._note_uses)
         self._noted = {"": None}
         while True:
@@ -416,6 +417,16 @@ class Copier:
             keys = [row.schema.primary.values(row)[0] for row in rows]
             self._noted |= dict.fromkeys([""] if changes is None else keys)
             self._has_news.set()
+
+    def _note_projects(self, changes: list[RecordChange[Project]] | None) -> None:
+        """Only a new reserve matters."""
+        site = self._homes.site
+        if changes is None:
+            self._note(None)
+        elif self._homes.is_leader and (
+            meant := [c for c in changes if (row := c.after) and site in dict(row.reserves)]
+        ):
+            self._note(meant)
 
     def _note_uses(self, changes: list[RecordChange[Use]] | None) -> None:
         """Blocks may be running low. A burst of launches shares one look at them."""

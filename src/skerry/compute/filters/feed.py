@@ -23,7 +23,7 @@ from skerry.compute.filters.protocol import FILTERS, WANT_ALL, FilterNews, Filte
 from skerry.compute.restores import kept_outlets
 from skerry.compute.site.settings import settings_of
 from skerry.directory.standing import awaited_for
-from skerry.mapper import Homes, RecordChange
+from skerry.mapper import Homes, Reader, RecordChange, replace
 from skerry.models.far_ports import FarPage, FarSite
 from skerry.models.filters import DEFAULT_GROUP
 from skerry.models.formats import V0_9, fleet_uses
@@ -31,6 +31,7 @@ from skerry.models.hosts import Claim, Host
 from skerry.models.plans import NetworkNames, Plan, PlanCopy, SeenPlan, Share
 from skerry.models.ports import Outlet
 from skerry.models.servers import Server
+from skerry.models.usage import Lapse
 from skerry.net.topology import Group, Identity
 from skerry.networks import remains, shares
 from skerry.networks.peers import holders_in
@@ -58,9 +59,11 @@ class FilterFeed:
         self._outdated = set[str]()
         self._basis: object = None
         self._drafts: dict[frozenset[str], Draft] = {}
-        self._ends, self._ends_at, self._current_at = dict[str, str](), -math.inf, -math.inf
+        self._ends, self._ends_at = dict[str, str](), -math.inf
         # The revision of the latest change to a plan, and the latest that the archives have.
         self._plans_at = self._archived_at = 0
+        # The latest restore after which a host has turned out to have a later plan than the site.
+        self._outrun_at = 0
         # By project.
         self._wanted_all_at: dict[str, float] = {}
         homes.rpc.serve(FILTERS, self._poll, is_agent_of(homes.site))
@@ -71,16 +74,21 @@ class FilterFeed:
         homes, began_at = self._homes, self._now()
         draft = self._drafts.setdefault(poll.hosts, Draft(sorted(poll.hosts) or [""]))
         draft.asked_at = began_at
-        if not (poll.tag and poll.tag == draft.tag and began_at < self._current_at + CURRENT_FOR_S):
+        is_current = began_at < homes.replica.synced_from + CURRENT_FOR_S
+        if not (poll.tag and poll.tag == draft.tag and is_current):
             await homes.sync()
-            self._current_at = max(self._current_at, began_at)
         if self._revision is None:
             self._watch()
         deadline = self._now() + HOLD_S
         while True:
+            if is_ahead := _has_lost(homes.local, poll.plans_at):
+                self._outrun_at = homes.local.restored_at
             await self._do_chores(poll, draft, self._update(draft))
             if draft.digest != poll.digest:
                 news = draft.answer(poll, 1 + homes.runtime.random.getrandbits(62))
+                # It goes on saying so until the region has been heard, as it may ask another node.
+                is_ahead = is_ahead and any(self._project(k).is_unsure for k in draft.claims)
+                news = replace(news, plans_at=poll.plans_at if is_ahead else self._plans_at)
                 await self._await_archives()
                 return news
             try:
@@ -120,7 +128,7 @@ class FilterFeed:
         )
         # Machines take turns at beginning again.
         turn = int(now / DRAFTS_LAST_S + zlib.crc32(draft.hosts[0].encode()) / 2**32)
-        if (basis := (self._beats.are_recent(), local.restored_at)) != self._basis:
+        if (basis := (self._beats.are_recent(), local.restored_at, self._outrun_at)) != self._basis:
             self._basis = basis
             self._projects.clear()
         if draft.basis != (own := (basis, network, ends, turn)):
@@ -188,6 +196,8 @@ class FilterFeed:
         if kept and not (kept.is_unsure or project_id in self._outdated):
             return kept
         plan, names = shares.enforced_copy(reader, project_id), shares.names_in(reader, project_id)
+        if self._outrun_at == reader.restored_at:
+            plan = shares.copy_of(reader, project_id)
         if plan and (seen := reader.get(SeenPlan, project_id)) and seen.plan.version > plan.version:
             plan = seen.plan
         unknown = set[str]()
@@ -307,3 +317,10 @@ class FilterFeed:
     def _note_all(self) -> None:
         for draft in self._drafts.values():
             draft.note_all()
+
+
+def _has_lost(reader: Reader, revision: int) -> bool:
+    if not 0 < revision <= reader.restored_at:
+        return False
+    later = reader.query(Lapse).where(restored_at__gte=revision)
+    return any(lapse.after < revision for lapse in later)

@@ -23,6 +23,7 @@ class FilterPoll(msgspec.Struct, frozen=True):
     asks_for_ways: bool = False
     # Of that news. An agent of 0.8.0 gives None, and gets `filters` in place of `parts`.
     tag: int | None = None
+    plans_at: int = 0
 
     def __post_init__(self) -> None:
         for address in self.outlets.values():
@@ -38,6 +39,8 @@ class FilterNews(msgspec.Struct, frozen=True):
     parts: dict[str, Filters | None] | None = None
     # The replica knows its last answer to these hosts by it.
     tag: int = 0
+    # The site's revision up to which it shows changes of plans. A restore may not get so far.
+    plans_at: int = 0
 
 
 # At any replica. It waits for news, and gives None if there is none in time.
@@ -68,9 +71,9 @@ class HeldFilters:
         self, rpc: Rpc, hosts: frozenset[str], outlets: dict[str, str], asks_for_ways: bool = True
     ) -> None:
         """It returns once they have changed, or the site has said for a while that they hold."""
-        digest, tag = (self.news.digest, self.news.tag) if self.news else (b"", 0)
-        poll = FilterPoll(hosts, digest, outlets, asks_for_ways, tag)
+        held = self.news or FilterNews(Filters(), frozenset())
+        poll = FilterPoll(hosts, held.digest, outlets, asks_for_ways, held.tag, held.plans_at)
         if news := await rpc.call_group(rpc.site, FILTERS, poll, HOLD_S + CALL_TIMEOUT_S):
             self._parts = {k: part or self._parts[k] for k, part in (news.parts or {}).items()}
             filters = all_of((news.filters, *self._parts.values()))
-            self.news = FilterNews(filters, news.barred, news.digest, tag=news.tag)
+            self.news = msgspec.structs.replace(news, filters=filters, parts=None)
