@@ -13,7 +13,10 @@ So that the replayed plan is no older than one that a host enforces, a host is t
 
 **Not chosen.** Waiting until the directory shows that the plan is the latest mends nothing, as a restored site's directory awaits the same region.
 
-**Left.** A host waits at most 1.5 s for the archives, as a deleted rule must not last. If they stall for longer, and the site's nodes lose their disks in that time, that rule returns until the region does.
+A host waits at most 1.5 s for the archives, as a deleted rule must not last. So it also says in each poll up to which revision it has heard of plans. A restored site that has lost some of that
+trusts no replayed plan, and its hosts keep their rules, as with no archive.
+
+**Left.** A host's agent forgets that revision when it restarts. If it does so too, a rule that was deleted while the archives stalled returns until the region does.
 A site with no archive still drops far members, since its backup may have ports whose addresses have gone to other sites.
 
-**Test.** The last two in `tests/networks/test_restored_host_filters.py`.
+**Test.** The last three in `tests/networks/test_restored_host_filters.py`.
