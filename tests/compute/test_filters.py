@@ -181,7 +181,8 @@ def test_a_restore_gives_back_the_groups_and_mac_of_a_server_that_it_forgot(site
     site.world.run_for(5)
     before = told(site, HOST_1)
     go_back(site, backup)
-    assert told(site, HOST_1) == before and server_id in before.filters.ports
+    assert replace(told(site, HOST_1), plans_at=before.plans_at) == before
+    assert server_id in before.filters.ports
 
 
 @pytest.mark.parametrize("is_restored", [False, True])

@@ -397,6 +397,8 @@ class Share(Record, kw_only=True, frozen=True):
     # For volumes on their way to other sites. It is neither used nor idle, until it is passed on.
     promised: Counts = {}  # noqa: RUF012 (msgspec copies it)
     passed_on: dict[str, Counts] = {}  # noqa: RUF012 (msgspec copies it)
+    # It has had no port since it chose to store them.
+    awaits_port: bool = False
 
 
 @model("plan_use", home="site", key=("project_id", "item_id", "holder_id"))

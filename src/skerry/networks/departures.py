@@ -4,13 +4,10 @@ import asyncio
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
-from itertools import takewhile
 
 from skerry.mapper import Homes, Reader, Record, Transaction, encode_record, replace
 from skerry.mapper.large_tables import resumable
 from skerry.models.directory import Project
-from skerry.models.filters import MAC_BLOCKS, mac_block
-from skerry.models.hosts import MacBlock
 from skerry.models.plans import ChangedItem, NetworkNames, Plan, Share, Use
 from skerry.models.ports import FloatingRow, LateNic, PortRow, Trail
 from skerry.models.servers import Server
@@ -47,9 +44,7 @@ class Departures:
     async def _take_over_first_ports(self) -> None:
         """The last leader may have been waiting to see if they come."""
         runtime, local = self._homes.runtime, self._homes.local
-        awaiting = (
-            s if _awaits_first_port(local, s) else None for s in resumable(local.query(Share))
-        )
+        awaiting = (s if _awaits_first_port(s) else None for s in resumable(local.query(Share)))
         for share in await runtime.long_work.collect("", awaiting):
             was_joined = share.joined_at < share.ports_at
             self.await_first_port(share if was_joined else replace(share, joined_at=0))
@@ -105,12 +100,8 @@ def _speak_again(project_id: str, tx: Transaction) -> None:
         tx.put(share, turn=tx.revision)
 
 
-def _awaits_first_port(reader: Reader, share: Share) -> bool:
-    """A project's first port at a site takes a block of MAC addresses for good."""
-    if not share.ports_at or share.used or share.freed:
-        return False
-    blocks = (reader.get(MacBlock, mac_block(share.project_id, step)) for step in range(MAC_BLOCKS))
-    return not any(each and each.project_id == share.project_id for each in takewhile(bool, blocks))
+def _awaits_first_port(share: Share) -> bool:
+    return bool(share.ports_at and share.awaits_port and not (share.used or share.freed))
 
 
 def _mark(share: Share) -> bytes:

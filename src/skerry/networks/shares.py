@@ -103,7 +103,13 @@ def join(tx: Transaction, project_id: str, for_ports: bool = False) -> Share:
     share, now = share_of(tx, project_id), tx.revision
     if share.joined_at and (share.ports_at or not for_ports):
         return share
+    share = replace(share, awaits_port=for_ports)
     return tx.put(share, joined_at=share.joined_at or now, ports_at=now * for_ports, turn=now)
+
+
+def note_port(tx: Transaction, project_id: str) -> None:
+    if (share := share_of(tx, project_id)).awaits_port:
+        tx.put(share, awaits_port=False)
 
 
 def require_room(reader: Reader, project_id: str, kind: Allowed, amount: int = 1) -> None:

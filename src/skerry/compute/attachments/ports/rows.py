@@ -24,6 +24,8 @@ def port_row_of(project_id: str, port: Port, server_id: str) -> PortRow:
 def put_port(tx: Transaction, project_id: str, port: Port, server_id: str = "") -> PortRow:
     """Its server's copy is the caller's to change."""
     old = tx.get(PortRow, port.id)
+    if old is None:
+        shares.note_port(tx, project_id)
     if old is None and port.is_on_site_network:
         tx.add(Address(address=port.address, server_id=port.id))
     if old is None and port.is_lasting:
