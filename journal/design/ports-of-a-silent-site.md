@@ -26,7 +26,7 @@ Only the last two were built.
 
 | Danger | Rule |
 |---|---|
-| The site falls silent just after a new port's answer. | At a hub, or through another site's endpoint, that answer waits until the region has the row, for at most 1 s. It took 95 and 164 ms at a hub. A large site's own endpoints do not wait, and never use the copy. |
+| The site falls silent just after a new port's answer. | At a hub, that answer waits until the region has the row, for at most 1 s. It took 95 and 164 ms. A large site tells at once what another site's endpoint has made, and its own endpoints never use the copy. We first had that far endpoint wait too, but a floating address must take one round trip. |
 | A port has moved to the site, which has yet to tell that. | The trail at its old site names a version, and a copy that has not heard so far is refused. |
 | The site answers, and refuses because its rows are in doubt. | The copy is used only if the site also fails the simplest read. |
 | A word comes late, or the region has gone back. | Words are numbered in a round, and each leader begins with all rows. A restored region uses no copy until its site has done so again. |
@@ -36,5 +36,5 @@ A site that the region has never granted a floating address has none, so it is n
 
 ## What is left
 
-A list can lack what a site made while it was cut from its own region, as a list of servers can. It can also lack what a large site's own endpoints made in the last 3 s.
+A list can lack what a site made while it was cut from its own region, as a list of servers can. It can also lack what a large site made in the last 3 s, or in the last trip to its region if another site's endpoint asked.
 Only refusing every such list rules that out, which `complete=true` does. A retired site's rows stay at its region, unused.

@@ -166,9 +166,9 @@ async def send(services: Services, request: Request, site: str, order: PortOrder
 
 
 async def _await_told(services: Services, site: str) -> None:
-    """So that lists keep the new row if its site falls silent. A large one's clients are there."""
+    """So that lists keep the new row if its site dies, as a hub does with one server."""
     homes = services.homes
-    if site != homes.site or homes.topology.group(site).parent:
+    if homes.topology.group(site).parent:
         with suppress(SkerryError):
             await homes.rpc.call_group(site, orders.AWAIT_TOLD, None, ANSWER_WITHIN_S)
 

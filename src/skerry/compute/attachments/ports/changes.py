@@ -1,5 +1,6 @@
 """The transactions that make, change and delete a site's ports, and give them to servers."""
 
+from collections.abc import Callable
 from contextlib import suppress
 from ipaddress import IPv4Network
 
@@ -47,7 +48,7 @@ _TAKE_MORE = (
 )
 
 
-def serve_changes(homes: Homes, tokens: Tokens) -> None:
+def serve_changes(homes: Homes, tokens: Tokens, tell_at_once: Callable[[], None]) -> None:
     number = homes.topology.group(homes.site).number
 
     def change(tx: Transaction, asked: tuple[str, PortOrder]) -> Done:
@@ -55,6 +56,8 @@ def serve_changes(homes: Homes, tokens: Tokens) -> None:
         if not isinstance(order, orders.Regroup | orders.SetFirstGroups):
             reconciled_settings(tx, homes.site, isinstance(order, _TAKE_MORE))
         site = SiteFacts(number, settings_of(tx, homes.site))
+        if isinstance(order, orders.MakePort | orders.MakeFloating) and tx.peer.site != homes.site:
+            tell_at_once()
         match order:
             case orders.MakePort():
                 return _make(tx, site, caller, order)

@@ -18,7 +18,7 @@ from skerry.networks.recovery import serve_shares
 
 
 def serve_ports(homes: Homes, tokens: Tokens, gate: Gate) -> None:
-    serve_changes(homes, tokens)
+    serve_changes(homes, tokens, Teller(homes).hurry)
     serve_reads(homes, tokens)
     number = homes.topology.group(homes.site).number
 
@@ -28,4 +28,3 @@ def serve_ports(homes: Homes, tokens: Tokens, gate: Gate) -> None:
     Copier(homes, tokens, holders, gate)
     await_moved_ports(homes)
     serve_far_ports(homes)
-    Teller(homes)

@@ -68,6 +68,7 @@ class Teller:
         self._sent = self._answered = 0
         self._changed: dict[Key, None] = {}
         self._has_news, self._is_awaited = asyncio.Event(), asyncio.Event()
+        self._is_hurried = False
         # It is set once the region has all that has changed so far.
         self._told = asyncio.Event()
         serve_at_leader(homes, orders.AWAIT_TOLD, self._await_told)
@@ -101,6 +102,13 @@ class Teller:
                 self._changed[FloatingRow.schema.name, row.port.floating.id] = None
         if self._changed:
             self._has_news.set()
+            if self._is_hurried:
+                self._is_hurried = False
+                self._is_awaited.set()
+
+    def hurry(self) -> None:
+        """Tell the next change at once, so that it leaves the site together with its answer."""
+        self._is_hurried = True
 
     async def _await_told(self, _: Identity, __: None) -> None:
         homes = self._homes
