@@ -5,6 +5,7 @@ from collections import defaultdict
 from contextlib import suppress
 
 from skerry.listing import deletions, rows
+from skerry.listing.copies.index import Index
 from skerry.listing.copies.site_copy import SiteCopy
 from skerry.listing.deletions import Grave
 from skerry.listing.polling.consensus import Span
@@ -42,8 +43,12 @@ class FarSite:
             self._changed.clear()
 
 
+def far_index(clock):
+    return Index(clock, keeps_recent_graves=False)
+
+
 async def collect(rpc, index, sites, cut, followed):
-    """All such nodes share an index and a clock. `cut` is a set of sites, which may change."""
+    """All such nodes share an index and a clock. `cut` gives the sites that are cut just now."""
     clock, chance = rpc.runtime.clock, rpc.runtime.random
     publisher, beat_at = Publisher(rpc, index, Codec()), chance.uniform(0, ROUND_S)
 
@@ -57,13 +62,20 @@ async def collect(rpc, index, sites, cut, followed):
     rpc.serve(CONFIRM, lambda *_: asyncio.sleep(0), any_node)
     rpc.receive(PUSH, lambda *_: None, any_node)
     electorate = Electorate.of(rpc.topology)
-    for name in followed:
-        subscription = lambda: Subscribe(publisher.run, sorted(cut))  # noqa: E731
-        rpc.runtime.spawn(_ask(rpc, name, SUBSCRIBE, subscription, BOUND_S), "follow")
-        canvass = lambda: Canvass([electorate.digest], dict.fromkeys(cut, 1), 8, False)  # noqa: E731
-        rpc.runtime.spawn(_ask(rpc, name, VOTE, canvass, BUSY_EVERY_S), "ask for votes")
+    for site in sites:
+        site.push_to(index)
+        index.hold(site.copy, clock.monotonic())
+
+    def canvass():
+        lacking = {number: index.copies[number].revision for number in cut() & index.copies.keys()}
+        return Canvass([electorate.digest], lacking, 8, False)
+
+    subscription = lambda: Subscribe(publisher.run, sorted(cut()))  # noqa: E731
+    rpc.runtime.spawn(_ask(rpc, followed, SUBSCRIBE, subscription, BOUND_S), "follow")
+    rpc.runtime.spawn(_ask(rpc, followed, VOTE, canvass, BUSY_EVERY_S), "ask for votes")
     while True:
-        heard = [site for site in sites if site.copy.number not in cut]
+        silent = cut()
+        heard = [site for site in sites if site.copy.number not in silent]
         for site in heard:
             site.push_to(index)
             index.hold(site.copy, clock.monotonic() - chance.uniform(0.04, 0.07))
