@@ -17,8 +17,8 @@ from skerry.net.mesh import Mesh
 from skerry.net.rpc import Rpc
 from skerry.net.tls import TlsNetwork
 from skerry.net.topology import Group, Topology
-from skerry.node.process import _tune_index, allow_many_files
-from skerry.node.tuning import tune_memory
+from skerry.node.process import allow_many_files
+from skerry.node.tuning import keep_on_huge_pages, tune_memory
 from skerry.runtime import real_runtime
 from skerry.runtime.charges import start_sampling
 from skerry.runtime.disk import DirectoryDisk
@@ -37,7 +37,7 @@ async def serve(folder, name):
     disk, voter = DirectoryDisk(folder / "data"), Voter(rpc, lambda: True)
     listing = RegionListing(Homes(rpc, None), TOKENS, voter, disk, INDEX_STYLES)
     await rpc.listen(topology.member(name).lan)
-    runtime.spawn(_tune_index(runtime, listing.index), "use huge pages")
+    runtime.spawn(keep_on_huge_pages(runtime), "use huge pages")
     start_sampling(runtime.charges)
     gc.freeze()
     while not listing.collection.is_ready or len(listing.collection.lateness.lacking()) > 1:

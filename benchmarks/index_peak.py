@@ -78,7 +78,9 @@ class Fleet:
         self.near = self.collected[self.node]
         self.read_share = len(self.near) / options.sites
         region = topology.group(group_of(self.node))
-        around = [topology.site_by_number(n) for m in index_members(region) for n in self.collected[m]]
+        around = [
+            topology.site_by_number(n) for m in index_members(region) for n in self.collected[m]
+        ]
         self.of_sites = [member.name for site in around for member in site.members]
         voters = Electorate.of(topology).names
         self.of_regions = {*self.collected, *voters, *topology.names_in(region.name)} - {self.node}
@@ -220,7 +222,9 @@ class Sites:
         while not (fleet.folder / "ready").exists():
             assert self.node.poll() is None, "the index node has ended"
             await asyncio.sleep(0.1)
-        print(f"process {self.node.pid} was ready in {time.monotonic() - began_at:.1f} s", flush=True)
+        print(
+            f"process {self.node.pid} was ready in {time.monotonic() - began_at:.1f} s", flush=True
+        )
 
     def _note(self, site, server):
         if site != self.fleet.dead and not self.fleet.is_tenth_cut.value:
@@ -236,7 +240,9 @@ class Sites:
             if chance.random() < self.fleet.read_share:
                 limit = LARGE_PAGE if draw > 1 - LARGE_PAGE_SHARE else PAGE
                 kind, work = ("poll", self._poll) if draw < POLL_SHARE else ("page", self._page)
-                read = work(chance.choice(self.endpoints), ListQuery(project_id=project, limit=limit))
+                read = work(
+                    chance.choice(self.endpoints), ListQuery(project_id=project, limit=limit)
+                )
                 self.runtime.spawn(self._time(kind, read), kind)
             elif draw < POLL_SHARE:
                 # Another node answers it, and takes as long as this one last did.
@@ -289,8 +295,13 @@ class Sites:
         process, for_s = Path(f"/proc/{self.node.pid}"), self.fleet.options.period
         before = _loop_s(process), time.process_time()
         await asyncio.sleep(for_s)
-        node, sites = (_loop_s(process) - before[0]) / for_s, (time.process_time() - before[1]) / for_s
-        memory_mb = int((process / "statm").read_text().split()[1]) * os.sysconf("SC_PAGESIZE") >> 20
+        node, sites = (
+            (_loop_s(process) - before[0]) / for_s,
+            (time.process_time() - before[1]) / for_s,
+        )
+        memory_mb = (
+            int((process / "statm").read_text().split()[1]) * os.sysconf("SC_PAGESIZE") >> 20
+        )
         files = len(os.listdir(process / "fd"))
         parts = [f"{label:8} loop {node:.0%}, {memory_mb} MB, {files} files (sites {sites:.0%})"]
         for kind, times in sorted(self.times.items()):

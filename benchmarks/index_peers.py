@@ -37,14 +37,14 @@ class FarSite:
             row = rows.pack(deletions.remains(server, *at) if is_removal else server)
             changes[is_removal].append(Grave(row[: rows.ID_BYTES], *at, row) if is_removal else row)
         if changes:
-            put, gone = tuple(changes[False]), [grave.id for grave in changes[True]]
-            digest = self.copy.digest_after(put, gone)
-            index.change(self.copy, put, gone, self._revision, digest, changes[True])
+            gone = tuple(grave.id for grave in changes[True])
+            index.change(self.copy, tuple(changes[False]), gone, changes[True])
+            self.copy.revision = self._revision
             self._changed.clear()
 
 
 def far_index(clock):
-    return Index(clock, keeps_recent_graves=False)
+    return Index(clock, is_mirror=True)
 
 
 async def collect(rpc, index, sites, cut, followed):

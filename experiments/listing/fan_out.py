@@ -4,7 +4,7 @@ import asyncio
 
 from skerry.directory import Caller
 from skerry.listing import ListQuery
-from skerry.listing.copies.search import NO_SITE
+from skerry.listing.copies.shelf import NO_SITE
 from skerry.listing.protocol import SITE_PAGE, Codec, PageRequest
 from skerry.mapper.ages import AgedPage, Freshness
 from skerry.net.rpc import Rpc

@@ -12,7 +12,7 @@ import msgspec
 
 from skerry.listing import RegionListing, rows
 from skerry.listing.clocks import PeerClock
-from skerry.listing.copies.shelf import EVERY_PROJECT
+from skerry.listing.copies.shelf import EVERY_PROJECT, rows_of
 from skerry.listing.copies.site_copy import SiteCopy
 from skerry.listing.indexing.collection import Collection
 from skerry.listing.protocol import PAGE
@@ -52,7 +52,7 @@ class DemandListing(RegionListing):
         self._clocks: dict[str, PeerClock] = {}
         self._changed: dict[bytes, tuple[bytes, bytes | None]] = {}
         self._own = set(self.collection.own)
-        self.index.shelves.watch(EVERY_PROJECT, self._note)
+        self.index.watch(EVERY_PROJECT, self._note)
         rpc.serve(PAGE, self._serve_followed_page, any_node)
         rpc.serve(FOLLOW, self._serve_follow, any_node)
         rpc.receive(CHANGES, lambda peer, packed: self._take(peer.name, packed), any_node)
@@ -95,21 +95,21 @@ class DemandListing(RegionListing):
             self._wanted_by[project].append(peer.name)
         shelves, unsent = self.index.shelves, self._unsent[peer.name]
         if projects == [EVERY_PROJECT]:
-            unsent += (key for site in self._own for key in self.index.copies[site].rows)
+            unsent += (r[: rows.ID_BYTES] for n in self._own for r in self.index.copies[n].rows())
         unsent += (
-            server_id
+            row[: rows.ID_BYTES]
             for project in projects
             if project in shelves
-            for block in shelves[project].blocks_from(None, False)
-            for server_id in block.rows
-            if rows.site_of(server_id) in self._own
+            for row in rows_of(shelves[project])
+            if rows.site_of(row) in self._own
         )
         part = [(server_id, self.index.get(server_id)) for server_id in unsent[-PART_ROWS:]]
         del unsent[-PART_ROWS:]
         return self._clock.monotonic(), self._pack(part), not unsent
 
-    def _note(self, server_id, old, new):
-        if rows.site_of(server_id) in self._own:
+    def _note(self, shelves, old, new):
+        server_id = (new or old)[: rows.ID_BYTES]
+        if shelves is self.index.shelves and rows.site_of(server_id) in self._own:
             self._changed[server_id] = rows.project_of(new or old), new
 
     async def _publish(self):
@@ -136,5 +136,5 @@ class DemandListing(RegionListing):
         for site, as_of, changed, gone in decode(self._codec._decompress(packed)):
             copy = self.index.copies.get(site) or SiteCopy(site)
             if changed or gone:
-                self.index.change(copy, changed, gone, 0, 0)
+                self.index.change(copy, tuple(changed), tuple(gone))
             self.index.hold(copy, max(copy.as_of, self._clocks[peer].no_later_than(as_of)))

@@ -13,6 +13,7 @@ from skerry.listing import ListQuery, rows
 from skerry.listing.access import check_query
 from skerry.listing.copies.index import Index
 from skerry.listing.copies.search import Searcher, Sought
+from skerry.listing.copies.shelf import rows_of
 from skerry.listing.copies.site_copy import SiteCopy, Update
 from skerry.listing.protocol import Codec
 from skerry.mapper import replace
@@ -61,11 +62,11 @@ async def main() -> None:
 
     big = ListQuery(project_id=load.projects[0], limit=100)
     shelf = index.shelves[load.projects[0].encode()]
-    old = rows.unpack(max(next(shelf.blocks_from(None, descending=False)).rows.values()))
+    old = rows.unpack(rows_of(shelf.blocks()[0])[-1])
     everything = replace(big, project_id=None)
     kinds = {
         "tenant of about 200": replace(big, project_id=load.projects[219]),
-        f"tenant of {len(shelf)}": big,
+        f"tenant of {shelf.count}": big,
         "  1,000 rows": replace(big, limit=1000),
         "  deep page": replace(big, marker=old.id),
         "  by name": replace(big, name__matches=old.name),

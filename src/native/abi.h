@@ -43,6 +43,7 @@ typedef struct {
 #define Py_tp_members 72
 #define Py_tp_getset 73
 #define Py_tp_free 74
+#define METH_VARARGS 0x0001
 #define METH_KEYWORDS 0x0002
 #define METH_NOARGS 0x0004
 #define METH_O 0x0008
@@ -56,12 +57,14 @@ typedef struct {
 #define T_BOOL 14
 #define T_OBJECT_EX 16
 #define T_LONGLONG 17
+#define T_ULONGLONG 18
+#define T_PYSSIZET 19
 #define READONLY 1
 #endif
 
 extern PyObject _Py_NoneStruct;
 extern PyTypeObject PyBytes_Type, PyDict_Type, PyUnicode_Type;
-extern PyTypeObject PyTuple_Type;
+extern PyTypeObject PyFloat_Type, PyTuple_Type;
 extern PyObject *PyExc_KeyError, *PyExc_OSError, *PyExc_RuntimeError, *PyExc_TypeError;
 extern PyObject *PyExc_ValueError;
 
@@ -92,6 +95,8 @@ PyObject *PyUnicode_AsEncodedString(PyObject *, const char *, const char *);
 PyObject *PyUnicode_InternFromString(const char *);
 long long PyLong_AsLongLong(PyObject *);
 PyObject *PyLong_FromLongLong(long long);
+unsigned long long PyLong_AsUnsignedLongLongMask(PyObject *);
+PyObject *PyLong_FromUnsignedLongLong(unsigned long long);
 double PyFloat_AsDouble(PyObject *);
 PyObject *PyFloat_FromDouble(double);
 
@@ -112,11 +117,14 @@ Py_ssize_t PyTuple_Size(PyObject *);
 int PySequence_Contains(PyObject *, PyObject *);
 PyObject *PyIter_Next(PyObject *);
 
+PyObject *PyImport_ImportModule(const char *);
+PyObject *PyObject_Call(PyObject *, PyObject *, PyObject *);
 PyObject *PyObject_CallFunction(PyObject *, const char *, ...);
 PyObject *PyObject_CallFunctionObjArgs(PyObject *, ...);
 PyObject *PyObject_CallMethodObjArgs(PyObject *, PyObject *, ...);
 int PyObject_GenericSetAttr(PyObject *, PyObject *, PyObject *);
 PyObject *PyObject_GetAttr(PyObject *, PyObject *);
+PyObject *PyObject_GetAttrString(PyObject *, const char *);
 PyObject *PyObject_GetIter(PyObject *);
 Py_ssize_t PyObject_Hash(PyObject *);
 int PyObject_IsTrue(PyObject *);

@@ -26,24 +26,19 @@ typedef struct {
 
 static PyTypeObject *index_type, *scan_type;
 
-static int compare(const Bytes *a, const Bytes *b) {
-    int order = memcmp(a->data, b->data, a->size < b->size ? a->size : b->size);
-    return order ? order : (a->size > b->size) - (a->size < b->size);
-}
-
 /* Before the first key that is at least this one. If this one is there, it is in that leaf. */
 static Place place_of(KeyIndex *index, const Bytes *key) {
     Py_ssize_t low = 0, high = index->count - 1;
     while (low < high) {
         Py_ssize_t middle = (low + high + 1) / 2;
-        if (compare(index->leaves[middle]->keys, key) <= 0) low = middle;
+        if (compare_bytes(index->leaves[middle]->keys, key) <= 0) low = middle;
         else high = middle - 1;
     }
     Place place = {low, 0};
     Leaf *leaf = index->leaves[low];
     for (high = leaf->count; place.slot < high;) {
         Py_ssize_t middle = (place.slot + high) / 2;
-        if (compare(leaf->keys + middle, key) < 0) place.slot = middle + 1;
+        if (compare_bytes(leaf->keys + middle, key) < 0) place.slot = middle + 1;
         else high = middle;
     }
     return place;
@@ -51,7 +46,7 @@ static Place place_of(KeyIndex *index, const Bytes *key) {
 
 static bool is_at(KeyIndex *index, Place place, const Bytes *key) {
     Leaf *leaf = index->leaves[place.leaf];
-    return place.slot < leaf->count && compare(leaf->keys + place.slot, key) == 0;
+    return place.slot < leaf->count && compare_bytes(leaf->keys + place.slot, key) == 0;
 }
 
 static Leaf *insert_leaf(KeyIndex *index, Py_ssize_t at) {
@@ -147,7 +142,7 @@ static PyObject *count_between(KeyIndex *index, PyObject *const *range, Py_ssize
     Bytes start, end;
     if (!has_arguments(count, 2, 2) || !read_bytes(range[0], &start) || !read_bytes(range[1], &end))
         return NULL;
-    if (compare(&start, &end) >= 0) return PyLong_FromLongLong(0);
+    if (compare_bytes(&start, &end) >= 0) return PyLong_FromLongLong(0);
     Place from = place_of(index, &start), to = place_of(index, &end);
     Py_ssize_t keys = to.slot - from.slot;
     while (from.leaf < to.leaf) keys += index->leaves[from.leaf++]->count;
@@ -212,7 +207,7 @@ static void prefetch(Scan *scan) {
 }
 
 static PyObject *scan_next(Scan *scan) {
-    for (Bytes *key; (key = step(scan)) && (compare(key, &scan->to) >= 0) == scan->is_reverse;) {
+    for (Bytes *key; (key = step(scan)) && (compare_bytes(key, &scan->to) >= 0) == scan->is_reverse;) {
         Py_DecRef(scan->from.object);
         scan->from = *key, scan->passed++;
         Py_IncRef(key->object);

@@ -19,7 +19,8 @@ __attribute__((visibility("default"))) PyObject *PyInit_native(void) {
     PyObject *module = PyModule_Create2(&definition, PYTHON_ABI_VERSION);
     if (module && add_arenas(module) && add_clock(module) && add_index(module) &&
         add_keys(module) && add_layers(module) && add_pump(module) && add_records(module) &&
-        add_shared(module) && add_syncer(module))
+        add_shared(module) && add_syncer(module) && add_rows(module) &&
+        add_shelves(module) && add_copies(module))
         return module;
     Py_DecRef(module);
     return NULL;

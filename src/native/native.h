@@ -26,6 +26,11 @@ static inline bool read_bytes(PyObject *object, Bytes *bytes) {
     return PyBytes_AsStringAndSize(object, &bytes->data, &bytes->size) == 0;
 }
 
+static inline int compare_bytes(const Bytes *a, const Bytes *b) {
+    int order = memcmp(a->data, b->data, a->size < b->size ? a->size : b->size);
+    return order ? order : (a->size > b->size) - (a->size < b->size);
+}
+
 static inline bool has_arguments(Py_ssize_t count, Py_ssize_t least, Py_ssize_t most) {
     return (least <= count && count <= most) || wrong_type("wrong number of arguments");
 }
@@ -65,10 +70,13 @@ typedef struct { PyObject base, *revision, *writes, *undo; Layers *layers; long 
 
 bool add_arenas(PyObject *module);
 bool add_clock(PyObject *module);
+bool add_copies(PyObject *module);
 bool add_index(PyObject *module);
 bool add_keys(PyObject *module);
 bool add_layers(PyObject *module);
 bool add_pump(PyObject *module);
 bool add_records(PyObject *module);
+bool add_rows(PyObject *module);
 bool add_shared(PyObject *module);
+bool add_shelves(PyObject *module);
 bool add_syncer(PyObject *module);

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterable, Iterator
 from random import Random
-from typing import Any, TypeVar
+from typing import Any, Final, TypeVar
 
 from msgspec import Struct
 
@@ -179,3 +179,104 @@ class Syncer:
         """Write and sync. With a descriptor of -1, it opens the path first."""
     def finish(self) -> tuple[int, int] | None:
         """The descriptor, and an errno or 0. None if the write has not ended."""
+
+def framed_row(body: bytes, /) -> bytes:
+    """A server's MessagePack in the frame of `listing.rows`. ValueError if it is no server's."""
+
+def take_rows(
+    source: Shelf | Block,
+    after: bytes | None,
+    is_reverse: bool,
+    most: int,
+    without_site: int,
+    stamp_ms: int,
+    rank: float,
+    owed_after: dict[int, int],
+    /,
+) -> list[bytes]:
+    """The first rows past a position that pass a `listing.copies.shelf.Sieve`."""
+
+class _Tally:
+    """Of some living rows. The digest is the XOR of their tags."""
+
+    @property
+    def count(self) -> int: ...
+    @property
+    def size_bytes(self) -> int: ...
+    @property
+    def digest(self) -> int: ...
+
+class Block:
+    count: Final[int]
+    # What readers have worked out about its rows.
+    known: Final[dict[object, Any]]
+
+class Shelf(_Tally):
+    """Rows in the order of their positions, each with its rank. One of 16 bytes must be the id."""
+
+    def set(self, position: bytes, row: bytes | None, rank: float = ..., /) -> None: ...
+    def blocks(self) -> list[Block]: ...
+
+class SiteRows(_Tally):
+    """One site's rows and graves. Wherever an id is asked for, a row will do."""
+
+    number: Final[int]
+    # By project, of those that have living rows. The latest to come is last.
+    shares: Final[dict[bytes, _Tally]]
+    grave_count: Final[int]
+    # The highest revision that had been buried with the first grave, and with the last.
+    first_buried: Final[int]
+    last_buried: int
+    revision: int
+    as_of: float
+    changed_at: float
+
+    def get(self, server_id: bytes, with_deleted: bool = ..., /) -> bytes | None: ...
+    def digest_after(self, rows: tuple[bytes, ...], gone: tuple[bytes, ...], /) -> int: ...
+    def rows_after(self, revision: int, /) -> list[bytes]:
+        """In order of revision."""
+    def graves_after(self, revision: int, /) -> tuple[list[tuple[bytes, int, int, bytes]], int]:
+        """Each as a holder of that revision needs it, and the highest revision of those before."""
+
+class RowTable:
+    """The part of `listing.copies.index.Index` that runs for every row and every site.
+
+    It calls `_welcome` for a project's first row at a site, and `_tell` for a change of one that is
+    `watched`. Neither may change it.
+    """
+
+    copies: dict[int, Any]
+    # By project and in order of id, the living and the deleted. None is empty.
+    shelves: Final[dict[bytes, Shelf]]
+    graves: Final[dict[bytes, Shelf]]
+    watched: Final[dict[bytes, None]]
+    grave_bytes: Final[int]
+
+    def older_than(self, time: float, /) -> list[int]:
+        """The sites with an earlier date, oldest first."""
+    def oldest_since(self, time: float, but_site: int = ..., /) -> float:
+        """The oldest date that is no earlier, or infinity."""
+    def _set_date(self, copy: SiteRows, as_of: float, /) -> None:
+        """With NaN, the site has none."""
+    def _date_same(
+        self,
+        sites: tuple[int, ...],
+        revisions: tuple[int, ...],
+        digests: tuple[int, ...],
+        as_of: float,
+        /,
+    ) -> list[int]:
+        """Moves on the dates of the copies that are in those states. Returns the others' places."""
+    def _change(
+        self,
+        copy: SiteRows,
+        rows: tuple[bytes, ...],
+        gone: tuple[bytes, ...],
+        graves: tuple[tuple[Any, ...], ...],
+        rank: float | Callable[[int], float],
+        /,
+    ) -> None: ...
+    def _release_graves(self, copy: SiteRows, up_to: int, but: int, /) -> list[tuple[bytes, int, int]]:
+        """Leaves them only on their shelves. Each has its revision and the highest by then."""
+    def _unbury(self, copy: SiteRows, row: bytes = ..., /) -> bool:
+        """Takes that very grave off its shelf, or with no row all of the site's."""

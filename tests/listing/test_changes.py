@@ -199,7 +199,7 @@ def test_a_poller_loses_nothing_when_an_index_reboots_before_it_has_told_its_pee
     elif how == "on an empty disk":
         first.drive.wipe()
     copy = second.program.listing.index.copies[fleet.groups["site-002"].number]
-    assert rows.id_bytes(gone) in copy.graves
+    assert copy.get(rows.id_bytes(gone), True) and not copy.get(rows.id_bytes(gone))
     fleet.world.internet.heal()
     first.start()
     fleet.world.run_for(15)

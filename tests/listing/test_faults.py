@@ -9,7 +9,8 @@ import pytest
 
 from simulation.world.network import Weather
 from skerry.listing import BOUND_MS, rows
-from skerry.listing.copies.site_copy import SiteCopy
+from skerry.listing.copies.site_copy import Update
+from skerry.listing.protocol import PUSH, Codec, Push
 from skerry.listing.indexing import archive
 from skerry.listing.streams import transfers
 from skerry.mapper import replace
@@ -237,13 +238,11 @@ def test_site_can_feed_only_its_own_rows(fleet, make_server):
         (3, rows.pack(make_server(site=2, project_id=project_id, revision=10**6))),
         (3, rows.pack(make_server(site=3, project_id=project_id, revision=10**6))[:-1]),
     ):
-        forged = SiteCopy(number)
-        forged.rows, forged.revision = {row[: rows.ID_BYTES]: row}, 10**6
-        forged.digest = (
-            fleet["region-01/node-1"].program.listing.index.copies[number].digest_after((row,), [])
-        )
-        forged.as_of, feed._published[number] = real.as_of + 1, 0
-        node.call(feed.publish, [forged])
+        held = fleet["region-01/node-1"].program.listing.index.copies[number]
+        digest, as_of = held.digest_after((row,), ()), real.as_of + 1
+        forged = Update(number, 10**6, digest, as_of, (row,), forgotten=0)
+        for collector in feed._leases:
+            node.call(feed._rpc.send, collector, PUSH, Push(feed.run, Codec().pack_updates([forged])))
         fleet.world.run_for(0.4)
         assert listed(fleet, "site-001") == all_active_but(fleet)
     assert fleet["region-01/node-2"].runtime.counts["listing_pushes_dropped"] == 3

@@ -9,6 +9,7 @@ import pytest
 from skerry.listing import deletions, rows
 from skerry.listing.copies import index as index_module
 from skerry.listing.copies.index import Fit, Index
+from skerry.listing.copies.shelf import rows_of
 from skerry.listing.copies.site_copy import Quiet, SiteCopy, Update
 from skerry.listing.deletions import Grave
 from skerry.mapper import replace
@@ -24,12 +25,11 @@ class Site:
         self.clock.now += 1
         revision = self.copy.revision + 1
         packed = tuple(rows.pack(replace(server, revision=revision)) for server in put)
-        gone = [rows.id_bytes(server.id) for server in remove]
+        gone = tuple(rows.id_bytes(server.id) for server in remove)
         remains = [rows.pack(deletions.remains(server, revision, 0)) for server in remove]
         graves = [Grave(row[: rows.ID_BYTES], revision, 0, row) for row in remains]
-        digest = self.copy.digest_after(packed, gone)
-        self.index.change(self.copy, packed, gone, revision, digest, graves)
-        self.copy.as_of = self.clock.now
+        self.index.change(self.copy, packed, gone, graves)
+        self.copy.revision, self.copy.as_of = revision, self.clock.now
         return self.copy.since(revision - 1)
 
 
@@ -41,13 +41,11 @@ def clock():
 
 
 def shelved(index):
-    shelves = index.shelves.values()
-    blocks = [block for shelf in shelves for block in shelf.blocks_from(None, descending=False)]
-    return sorted(row for block in blocks for row in block.rows.values())
+    return sorted(row for shelf in index.shelves.values() for row in rows_of(shelf))
 
 
 def graves(index):
-    return sorted(row for shelf in index.graves.values() for row in shelf.rows())
+    return sorted(row for shelf in index.graves.values() for row in rows_of(shelf))
 
 
 def test_update_after_a_lost_one_changes_nothing(clock, make_server):
@@ -94,7 +92,7 @@ def test_graves_stay_bounded(clock, make_server, monkeypatch):
         server = make_server(project_id=f"project-{clock.now}")
         index.apply(site.write([server]))
         index.apply(site.write(remove=[server]))
-    assert len(index.copies[1].graves) == len(index.graves) == 10
+    assert index.copies[1].grave_count == len(index.graves) == 10
     assert index.shelves == {}
 
 
@@ -119,7 +117,7 @@ def test_a_small_projects_graves_outlast_a_busy_ones(clock, make_server, monkeyp
     for _ in range(300):
         index.apply(site.write(remove=[make_server(project_id="busy")]))
     copy = index.copies[1]
-    assert (len(index.graves[b"small"]), len(index.graves[b"busy"])) == (1, 102)
+    assert (index.graves[b"small"].count, index.graves[b"busy"].count) == (1, 102)
     assert copy.losses == {b"busy": 199}
     assert copy.since(0).forgotten == 201
     index.apply(site.write([rare]))
@@ -134,7 +132,7 @@ def test_a_quiet_site_is_dated_only_in_a_copy_of_the_same_state(clock, make_serv
     behind.apply(first)
     for update in (first, site.write([brief]), site.write(remove=[brief])):
         level.apply(update)
-    quiet = Quiet(9.0, [1], [site.copy.revision], [site.copy.digest])
+    quiet = Quiet(9.0, (1,), (site.copy.revision,), (site.copy.digest,))
     assert (level.date(quiet), level.watermarks) == ([], {1: 9.0})
     assert [behind.apply(update) for update in behind.date(quiet)] == [Fit.GAP]
     assert behind.watermarks == {1: first.as_of}
@@ -194,7 +192,7 @@ def test_any_mix_of_lost_repeated_and_late_updates_leaves_a_state_that_the_site_
         if index.apply(chance.choice(updates[-4:])) is Fit.GAP and chance.random() < 0.3:
             index.apply(site.copy.whole())
         if copy := index.copies.get(1):
-            assert shelved(index) == sorted(copy.rows.values()) == state_at[copy.as_of]
+            assert shelved(index) == sorted(copy.rows()) == state_at[copy.as_of]
     assert index.copies[1].as_of > 100
 
 
@@ -215,7 +213,7 @@ def test_projects_that_travel_apart_each_hold_what_they_had_at_their_own_waterma
     live, state_at, buried_by, on_the_way, late_checks = [], {}, {}, [], 0
 
     def of(project, copy):
-        return {row for row in copy.rows.values() if rows.project_of(row) == project}
+        return {row for row in copy.rows() if rows.project_of(row) == project}
 
     def send(copy, index):
         project = chance.choice([b"", b"", b"a", b"b"])
@@ -243,9 +241,9 @@ def test_projects_that_travel_apart_each_hold_what_they_had_at_their_own_waterma
             index.apply(update)
         for index in (collector, peer):
             for copy in index.copies.values():
-                revisions = [row[rows.REVISION] for row in copy.rows.values()]
+                revisions = [row[rows.REVISION] for row in copy.rows()]
                 assert revisions == sorted(revisions)
-                assert shelved(index) == sorted(copy.rows.values())
+                assert shelved(index) == sorted(copy.rows())
                 late_checks += len(copy.late)
                 for project in (b"a", b"b", b"c"):
                     as_of = copy.late.get(project, copy).as_of
@@ -270,4 +268,4 @@ def test_the_oldest_watermark_is_exact_whatever_was_asked_before():
         since, held = now - chance.randrange(30), index.watermarks.values()
         if chance.random() < 0.5:
             oldest = min((at for at in held if at >= since), default=math.inf)
-            assert index.watermarks.oldest_since(since) == oldest
+            assert index.oldest_since(since) == oldest

@@ -5,7 +5,7 @@ from urllib.parse import urlsplit
 import pytest
 
 from skerry.listing import ListQuery
-from skerry.listing.copies.search import NO_SITE
+from skerry.listing.copies.shelf import NO_SITE
 from skerry.listing.protocol import LOOK_UP, PAGE, SITE_PAGE, SUMMARIES, Codec, LookUp, PageRequest
 from skerry.listing.rows import split_bodies
 from skerry.runtime.errors import Forbidden, Unauthenticated

@@ -7,7 +7,7 @@ import pytest
 
 from skerry.listing import ListQuery, rows
 from skerry.listing.access import check_query
-from skerry.listing.copies import search, shelf, views
+from skerry.listing.copies import search, views
 from skerry.listing.copies.index import Index
 from skerry.listing.copies.search import MAX_LONG_SEARCHES_PER_PROJECT, Searcher, Sought
 from skerry.listing.copies.site_copy import SiteCopy
@@ -50,11 +50,11 @@ class Library:
 
     def put(self, server):
         self.servers[server.id] = server
-        self.index.change(self.copy, (rows.pack(server),), [], 1, 0)
+        self.index.change(self.copy, (rows.pack(server),), ())
 
     def remove(self, server):
         del self.servers[server.id]
-        self.index.change(self.copy, (), [rows.id_bytes(server.id)], 1, 0)
+        self.index.change(self.copy, (), (rows.id_bytes(server.id),))
 
     async def page(self, query):
         after = query.position_at(query.marker) if query.marker else None
@@ -81,10 +81,9 @@ class Library:
 
 @pytest.fixture
 def library(world, make_server, monkeypatch):
-    monkeypatch.setattr(shelf, "MAX_BLOCK_ROWS", 8)
     monkeypatch.setattr(long_work, "SLICE_ITEMS", 5)
     library, chance = Library(world), random.Random(1)
-    for _ in range(150):
+    for _ in range(400):
         library.put(
             make_server(
                 project_id=chance.choice("ppppq"),
@@ -148,8 +147,8 @@ def test_many_orders_cost_a_change_nothing_until_one_is_read(library, make_serve
     for _ in range(20):
         library.put(make_server())
     assert decoded == []
-    assert len(library.index.shelves._watchers[b"p"]) == views.MAX_VIEWS_OF_A_PROJECT
-    assert len(library.every_page(queries[-1])) == len(library.index.shelves[b"p"])
+    assert len(library.index._watchers[b"p"]) == views.MAX_VIEWS_OF_A_PROJECT
+    assert len(library.every_page(queries[-1])) == library.index.shelves[b"p"].count
     assert len(decoded) == 20
 
 

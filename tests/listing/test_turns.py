@@ -64,7 +64,8 @@ def test_every_late_project_is_pulled_though_the_first_are_never_done(make_serve
         stream.upstream.tend(stream.now)
         await stream.tasks[0]
         put = (rows.pack(replace(make_server(project_id=projects[-1]), revision=1)),)
-        stream.source.change(stream.copy, put, [], 1, rows.digest_of(put))
+        stream.source.change(stream.copy, put, ())
+        stream.copy.revision = 1
         for _ in range(200):
             await stream.push()
         assert not any(task.done() for task in stream.tasks[1:count])
@@ -72,4 +73,4 @@ def test_every_late_project_is_pulled_though_the_first_are_never_done(make_serve
 
     held, published = asyncio.run(follow())
     assert len(held.late) == count
-    assert held.rows.keys() == published.rows.keys()
+    assert held.rows() == published.rows() != []

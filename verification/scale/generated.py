@@ -113,14 +113,14 @@ class Surroundings:
         for site, copy in zip(sites, copies, strict=True):
             made = [self._server(site) for _ in range(self._about(self._servers_per_site))]
             _put(index, copy, [server for server in made if is_in(part, server.project_id)])
-        held = sum(len(copy.rows) for copy in copies) / max(len(copies) * self._servers_per_site, 1)
+        held = sum(copy.count for copy in copies) / max(len(copies) * self._servers_per_site, 1)
         changes = self._changes_per_round * (1 if part is None else held)
         while True:
             is_cut = self._cut.name in self._world.internet.isolated_sites
             heard = [copy for copy in copies if not (is_cut and copy.number == self._cut.number)]
             for copy in heard:
-                count = min(self._about(changes), len(copy.rows))
-                if changed := self._chance.sample(list(copy.rows.values()), count):
+                count = min(self._about(changes), copy.count)
+                if changed := self._chance.sample(copy.rows(), count):
                     _put(index, copy, list(map(rows.unpack, changed)))
                 index.hold(copy, clock.monotonic() - self._chance.uniform(0, 0.05) * bool(follows))
             for each in [part] if follows else self._topology.index_parts():
@@ -177,7 +177,8 @@ async def _provide_nothing(_peer: Identity, request: Provide) -> Provided:
 
 def _put(index: Index, copy: SiteCopy, servers: list[Server]) -> None:
     changed = tuple(rows.pack(replace(server, revision=copy.revision + 1)) for server in servers)
-    index.change(copy, changed, [], copy.revision + 1, copy.digest_after(changed, []))
+    index.change(copy, changed, ())
+    copy.revision += 1
 
 
 async def _quiet_beat(

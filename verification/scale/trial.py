@@ -10,7 +10,7 @@ from simulation.fleet import Fleet, Layout
 from simulation.world import Process, World
 from skerry.directory import log
 from skerry.listing import ListQuery
-from skerry.listing.copies.search import NO_SITE
+from skerry.listing.copies.shelf import NO_SITE
 from skerry.listing.parts import is_in
 from skerry.listing.protocol import PAGE, PageRequest
 from skerry.listing.routes import index_line, index_members

@@ -1,8 +1,10 @@
 """Deleted servers, which a poll must list: a site's record of the latest, and a copy's graves."""
 
 from collections.abc import Iterator
+from typing import Any
 
 import msgspec
+from msgspec.msgpack import encode
 
 from skerry.listing import rows
 from skerry.mapper import Reader, Transaction, replace
@@ -22,44 +24,18 @@ class Grave(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     revision: int
     at_ms: int
     row: rows.Row = b""
-    # The revision of a living row from which it can be made, or else its own.
-    basis: int = 0
 
-    def for_holder_of(self, revision: int) -> "Grave":
-        row = self.row if self.basis > revision else b""
-        return Grave(self.id, self.revision, self.at_ms, row)
 
-    def beside(self, living: rows.Row | None) -> "Grave":
-        """As a copy keeps it, given the row that it replaces there."""
-        if self.row or not living:
-            basis = self.revision
-            if living and self.row == self._made_from(living):
-                basis = int.from_bytes(living[rows.REVISION])
-            return Grave(self.id, self.revision, self.at_ms, self.row, basis)
-        basis = int.from_bytes(living[rows.REVISION])
-        return Grave(self.id, self.revision, self.at_ms, self._made_from(living), basis)
-
-    def _made_from(self, living: rows.Row) -> rows.Row:
-        return rows.pack(remains(rows.unpack(living), self.revision, self.at_ms))
+# A deleted server lacks its address and the bulky fields that no filter reads.
+_LEFT: dict[str, Any] = {"status": "DELETED", "power": "absent", "generation": 0}
+_LEFT |= dict.fromkeys(("task", "address", "description", "fault", "move"))
+_LEFT |= {"ports": (), "metadata": {}}
+# The same by position, for the native table.
+BLANKS = tuple(encode(_LEFT[name]) if name in _LEFT else None for name in Server.__struct_fields__)
 
 
 def remains(server: Server, revision: int, at_ms: int) -> Server:
-    """Less its address, the bulky fields that no filter reads, and all that a deletion changes."""
-    return replace(
-        server,
-        revision=revision,
-        updated_at=at_ms,
-        status="DELETED",
-        power="absent",
-        task=None,
-        generation=0,
-        address=None,
-        ports=(),
-        metadata={},
-        description=None,
-        fault=None,
-        move=None,
-    )
+    return replace(server, revision=revision, updated_at=at_ms, **_LEFT)
 
 
 def record(tx: Transaction, server: Server) -> None:

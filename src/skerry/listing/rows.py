@@ -6,9 +6,8 @@ The tag is a hash of the body. The label is "\\x01STATUS\\nNAME\\n", so that the
 can rule out a row, or a whole block of them, without decoding it.
 """
 
-from binascii import unhexlify
 from collections.abc import Callable, Iterable
-from functools import reduce
+from functools import lru_cache, reduce
 from hashlib import blake2b
 from operator import itemgetter, xor
 from typing import Any
@@ -16,40 +15,31 @@ from typing import Any
 import msgspec
 
 from skerry.models.servers import Server, site_number_of
+from skerry.native import framed_row
 
 Row = bytes
 
 ID_BYTES = 16
-SITE = slice(8, 10)
 TAG = slice(16, 24)
 REVISION = slice(24, 32)
 PROJECT_AT = 34
 LABEL_MARK = 1
+MAX_KEPT_KEYS = 1 << 15
 
-# A copy spares the parsing of arguments, which takes as long as the hash.
-_new_tag = blake2b(digest_size=8).copy
+framed = framed_row
 _tag_of = itemgetter(TAG)
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(Server).decode
 _decode_many = msgspec.msgpack.Decoder(list[Server]).decode
-# A server's first fields, less those that neither a frame nor a poll needs.
-_HEAD = {"revision": int, "updated_at": int} | dict.fromkeys(
-    ("id", "project_id", "name", "status"), str
-)
-_FIELDS = Server.__struct_fields__[: Server.__struct_fields__.index("updated_at") + 1]
+# A server's first fields.
 _Head: Any = msgspec.defstruct(
-    "Head", [(name, _HEAD.get(name, msgspec.Raw)) for name in _FIELDS], array_like=True, gc=False
+    "Head", [("revision", int), ("id", str), ("project_id", str)], array_like=True, gc=False
 )
 head_of: Callable[[Any], Server] = msgspec.msgpack.Decoder(_Head).decode
-_decode_heads = msgspec.msgpack.Decoder(list[_Head]).decode
 
 
 def pack(server: Server) -> Row:
-    return _frame(server, _encode(server))
-
-
-def framed(body: bytes) -> Row:
-    return _frame(head_of(body), body)
+    return framed(_encode(server))
 
 
 def unpack(row: Row) -> Server:
@@ -64,7 +54,7 @@ def is_well_formed(row: Row, site_number: int) -> bool:
             site_number_of(server.id) == site_number
             and server.project_id.isprintable()
             and server.project_id != ""
-            and _frame(server, body_of(row)) == row
+            and framed(body_of(row)) == row
         )
     except (msgspec.DecodeError, IndexError, ValueError, OverflowError, RecursionError):
         return False
@@ -82,15 +72,11 @@ def sites_of(rows: list[Row]) -> set[int]:
     return {(row[8] & 0x7F) << 8 | row[9] for row in rows}
 
 
-def site_bytes(site: int) -> bytes:
-    """What row[SITE] is for that site's rows."""
-    return (0x8000 | site & 0x7FFF).to_bytes(2)
-
-
 def project_of(row: Row) -> bytes:
     return row[PROJECT_AT : row.index(LABEL_MARK, PROJECT_AT)]
 
 
+@lru_cache(MAX_KEPT_KEYS)
 def key_of(project: bytes) -> int:
     """A quarter of the size of a project's id."""
     return int.from_bytes(blake2b(project, digest_size=8).digest())
@@ -108,11 +94,6 @@ def digest_of(rows: Iterable[Row]) -> int:
     return reduce(xor, map(int.from_bytes, map(_tag_of, rows)), 0)
 
 
-def stamps_of(rows: list[Row]) -> list[int]:
-    """Each one's `updated_at`."""
-    return [head.updated_at for head in _decode_heads(join_bodies(rows))]
-
-
 def status_label(status: str) -> bytes:
     return f"\x01{status}\n".encode()
 
@@ -124,10 +105,3 @@ def join_bodies(rows: list[Row]) -> bytes:
 
 def split_bodies(joined: bytes) -> list[Server]:
     return _decode_many(joined)
-
-
-def _frame(server: Server, body: bytes) -> Row:
-    text = f"{server.project_id}\x01{server.status}\n{server.name}\n".encode()
-    (tag := _new_tag()).update(body)
-    server_id, offset = unhexlify(server.id.replace("-", "")), (PROJECT_AT + len(text)).to_bytes(2)
-    return b"".join([server_id, tag.digest(), server.revision.to_bytes(8), offset, text, body])

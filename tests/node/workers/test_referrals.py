@@ -31,7 +31,7 @@ class Scene:
 
 def has_listed(worker):
     """Its mirror loads at its first list."""
-    return bool(worker.program.services.listing._mirror.copy.rows)
+    return bool(worker.program.services.listing._mirror.copy.count)
 
 
 @pytest.fixture

@@ -8,10 +8,11 @@ from collections.abc import Callable, Generator, Iterable
 from operator import attrgetter
 
 from skerry.listing import rows
-from skerry.listing.copies.shelf import Block
+from skerry.listing.copies.shelf import rows_by, summary
 from skerry.listing.query import ListQuery
 from skerry.mapper.conditions import Pattern, compile_re2
 from skerry.models.servers import Server
+from skerry.native import Block
 
 # RE2 usually takes a few nanoseconds a byte, but at worst 10 for each step of the pattern. So this
 # many bytes times steps can take 5 ms, and a block that needs more is tested a row at a time.
@@ -70,18 +71,18 @@ class Filters:
         return all(whole.intersection(held[field]) for field, whole in self._wholes.items())
 
     def candidates(
-        self, block: Block, after: bytes | None, descending: bool
+        self, block: Block, take: Callable[[int], list[rows.Row]]
     ) -> Generator[None, None, Iterable[rows.Row]]:
-        """The block's rows past a position, less many that cannot match. It is long work."""
-        if self._reads_labels and not self._may_admit_labels(block.summary(_labels)):
+        """The rows that `take` gives of the block, less many that cannot match. Long work."""
+        if self._reads_labels and not self._may_admit_labels(summary(block, _labels)):
             return ()
         chosen: set[rows.Row] | None = None
         for read, values in self._look_ups:
-            by_value = yield from block.rows_by(read)
+            by_value = yield from rows_by(block, read)
             listed = {row for value in values for row in by_value.get(value, ())}
             if not (chosen := listed if chosen is None else chosen & listed):
                 return ()
-        found: Iterable[rows.Row] = block.rows_past(after, descending)
+        found: Iterable[rows.Row] = take(block.count)
         if chosen:
             found = filter(chosen.__contains__, found)
         for needle in self._needles:

@@ -4,39 +4,36 @@ A small project polls seldom and deletes little, so these serve it for long afte
 have filled the room for graves. They stay on the shelves, and are not passed on to other nodes.
 """
 
-from collections import OrderedDict, deque
+from collections import OrderedDict, defaultdict, deque
 from collections.abc import Iterator
+from itertools import count
 
-from skerry.listing.rows import ID_BYTES, Row, project_of, site_of
+from skerry.listing.rows import Row, project_of
+
+# Its project and its row, and the time by which it had arrived.
+Relic = tuple[bytes, Row, float]
 
 
 class Relics:
     def __init__(self) -> None:
-        # By id and oldest first, each with the time by which it had arrived.
-        self.by_id: OrderedDict[bytes, tuple[Row, float]] = OrderedDict()
-        self._by_project: dict[bytes, deque[bytes]] = {}
-        self._size_bytes = 0
+        # Both have the oldest first.
+        self._by_number: OrderedDict[int, Relic] = OrderedDict()
+        self._numbers_of = defaultdict[bytes, deque[int]](deque)
+        self._numbers, self._size_bytes = count(), 0
 
-    def add(
-        self, row: Row, heard_at: float, most: int, most_bytes: int
-    ) -> Iterator[tuple[Row, float]]:
+    def add(self, row: Row, heard_at: float, most: int, most_bytes: float) -> Iterator[Relic]:
         """Yields those that it displaces. `most` is of one project."""
-        ids = self._by_project.setdefault(project_of(row), deque())
-        ids.append(server_id := row[:ID_BYTES])
-        self.by_id[server_id] = row, heard_at
+        (own := self._numbers_of[project := project_of(row)]).append(next(self._numbers))
+        self._by_number[own[-1]] = project, row, heard_at
         self._size_bytes += len(row)
-        if len(ids) > most:
-            yield self.remove(ids[0])
+        if len(own) > most:
+            yield self._take_oldest(project)
         while self._size_bytes > most_bytes:
-            yield self.remove(next(iter(self.by_id)))
+            yield self._take_oldest(next(iter(self._by_number.values()))[0])
 
-    def remove(self, server_id: bytes) -> tuple[Row, float]:
-        row, heard_at = self.by_id.pop(server_id)
-        self._size_bytes -= len(row)
-        (ids := self._by_project[project := project_of(row)]).remove(server_id)
-        if not ids:
-            del self._by_project[project]
-        return row, heard_at
-
-    def ids_at(self, site: int) -> list[bytes]:
-        return [server_id for server_id in self.by_id if site_of(server_id) == site]
+    def _take_oldest(self, project: bytes) -> Relic:
+        relic = self._by_number.pop((own := self._numbers_of[project]).popleft())
+        self._size_bytes -= len(relic[1])
+        if not own:
+            del self._numbers_of[project]
+        return relic

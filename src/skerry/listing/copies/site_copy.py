@@ -1,10 +1,11 @@
 """One site's rows at some revision, and the updates that lead from one such copy to a later."""
 
 import math
-from collections import OrderedDict
 from collections.abc import Container, Iterable
-from itertools import takewhile
-from operator import itemgetter
+from dataclasses import dataclass
+from functools import reduce
+from itertools import starmap
+from operator import xor
 from typing import NamedTuple
 
 import msgspec
@@ -14,19 +15,10 @@ from skerry.listing.copies.shelf import EVERY_PROJECT
 from skerry.listing.deletions import Grave
 from skerry.listing.parts import part_of, part_of_row
 from skerry.listing.polling.arrivals import FROM_THE_START, Arrivals, SentArrivals
-from skerry.listing.rows import (
-    ID_BYTES,
-    LABEL_MARK,
-    PROJECT_AT,
-    REVISION,
-    TAG,
-    Row,
-    digest_of,
-    key_of,
-    project_of,
-)
+from skerry.listing.rows import ID_BYTES, Row, key_of, project_of
 from skerry.models.servers import Shape
-from skerry.net.topology import INDEX_PARTS, IndexPart
+from skerry.native import SiteRows
+from skerry.net.topology import IndexPart
 
 # Two routes from one site can give watermarks this far out of step with their revisions.
 ROUTE_SKEW_S = 2.0
@@ -73,8 +65,8 @@ class Update(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     # What was free, a few seconds before, on the host with the most free cores.
     room: Shape | None = None
 
-    def gone_ids(self) -> list[bytes]:
-        return list(dict.fromkeys(grave.id for grave in self.graves))
+    def gone_ids(self) -> tuple[bytes, ...]:
+        return tuple({grave.id: None for grave in self.graves})
 
     def as_watermark(self) -> "Update":
         omitted = max([self.omitted, *(grave.revision for grave in self.graves)])
@@ -95,9 +87,9 @@ class Quiet(msgspec.Struct, array_like=True, gc=False):
     """The watermarks of sites that have not changed since they were last pushed, in columns."""
 
     as_of: float
-    sites: list[int]
-    revisions: list[int]
-    digests: list[int]
+    sites: tuple[int, ...]
+    revisions: tuple[int, ...]
+    digests: tuple[int, ...]
 
 
 class Unseen(NamedTuple):
@@ -108,54 +100,39 @@ class Unseen(NamedTuple):
     heard_at: float = -math.inf
 
 
-class Version:
-    __slots__ = ("as_of", "changed_at", "revision")
+@dataclass(slots=True)
+class Late:
+    """How far a copy has got with a project that travels by itself."""
 
-    def __init__(
-        self, revision: int = 0, as_of: float = -math.inf, changed_at: float = -math.inf
-    ) -> None:
-        self.revision, self.as_of, self.changed_at = revision, as_of, changed_at
-
-    def is_behind(self, other: Update | Mark) -> bool:
-        # A state read after this one last changed is the later one whatever its revision, which
-        # is how a restored site wins. The skew keeps a cut peer from bringing the old history back.
-        return other.as_of > self.changed_at or (
-            other.revision > self.revision and other.as_of > self.as_of - ROUTE_SKEW_S
-        )
+    revision: int
+    as_of: float
+    changed_at: float
 
 
-class SiteCopy(Version):
-    __slots__ = (
-        *("_digests", "_part_digests", "arrivals", "digest", "forgotten", "graves", "hosts"),
-        *("last_buried", "late", "losses", "number", "part", "room", "rows", "unseen"),
-    )
+class SiteCopy(SiteRows):
+    __slots__ = ("arrivals", "forgotten", "hosts", "late", "losses", "part", "room", "unseen")
 
-    def __init__(self, number: int, part: IndexPart = None) -> None:
-        super().__init__()
-        self.number, self.part = number, part
-        # By id, in order of revision.
-        self.rows: dict[bytes, Row] = {}
-        # In the order in which they came, each with the highest revision that had come by then.
-        self.graves: OrderedDict[bytes, tuple[int, Grave]] = OrderedDict()
-        self.last_buried = 0
+    def __init__(self, _number: int, part: IndexPart = None) -> None:
+        self.part = part
         # The latest revision of which a grave may be missing: of any project, and of each.
         self.forgotten = 0
         self.losses: dict[bytes, int] = {}
         self.arrivals, self.unseen = Arrivals(), Unseen()
         self.hosts: dict[str, str] | None = None
         self.room: Shape | None = None
-        self.digest = 0
-        self.late: dict[bytes, Version] = {}
-        # Of the projects that have lately been set apart.
-        self._digests: dict[bytes, int] = {}
-        # Of a whole copy's parts, once one has been asked for.
-        self._part_digests: list[int] = []
+        self.late: dict[bytes, Late] = {}
+
+    def rows(self) -> list[Row]:
+        return self.rows_after(FROM_THE_START)
 
     def oldest(self, but: Container[bytes] = ()) -> Mark:
         """What holds for every project."""
         if not self.late:
             return Mark(self.revision, self.as_of)
-        versions = [self, *(late for project, late in self.late.items() if project not in but)]
+        versions: list[Version] = [
+            self,
+            *(late for project, late in self.late.items() if project not in but),
+        ]
         return Mark(min(v.revision for v in versions), min(v.as_of for v in versions))
 
     def of_project(self, project: bytes) -> Mark:
@@ -192,7 +169,7 @@ class SiteCopy(Version):
             oldest = self.oldest()
             update.revision, update.as_of = oldest.revision, oldest.as_of
             update.digest, update.apart = self.digest, {}
-        update.rows, update.is_whole = update.covered(self.rows.values()), True
+        update.rows, update.is_whole = update.covered(self.rows()), True
         self._add_graves(update, FROM_THE_START)
         return update
 
@@ -200,43 +177,28 @@ class SiteCopy(Version):
         """One that this copy has just made, for a holder of that part."""
         if part is None or self.part is not None:
             return update
-        update.part, buried = part, self.graves
+        update.part = part
         update.rows = tuple(row for row in update.rows if part_of_row(row) == part)
-        update.graves = tuple(g for g in update.graves if part_of_row(buried[g.id][1].row) == part)
+        update.graves = tuple(g for g in update.graves if part_of_row(self.buried(g)) == part)
         update.apart = {each: mark for each, mark in update.apart.items() if part_of(each) == part}
         update.digest = self.digest_for(update)
         return update
 
-    def _digest_of_part(self, part: int) -> int:
-        if not self._part_digests:
-            self._part_digests = [0] * INDEX_PARTS
-            self._tally_parts(self.rows.values())
-        return self._part_digests[part]
-
-    def _tally_parts(self, rows: Iterable[Row]) -> None:
-        for row in rows:
-            self._part_digests[part_of_row(row)] ^= int.from_bytes(row[TAG])
-
-    def rows_after(self, revision: int) -> tuple[Row, ...]:
-        return tuple(self._rows_after(revision.to_bytes(8)))[::-1]
-
-    def _rows_after(self, floor: bytes) -> Iterable[Row]:
-        return takewhile(lambda row: row[REVISION] > floor, reversed(self.rows.values()))
+    def buried(self, grave: Grave) -> Row:
+        """The row of one that this copy has just given."""
+        return self.get(grave.id, True) or b""
 
     def _add_graves(self, update: Update, floor: int) -> None:
-        graves, is_partial, update.omitted = [], update.project or update.apart, 0
-        for highest, grave in reversed(self.graves.values()):
-            if highest <= floor:
-                update.omitted = highest
-                break
-            if not is_partial or update.covers(grave.row):
-                graves.append(grave.for_holder_of(floor))
-        update.graves = tuple(reversed(graves))
+        graves, update.omitted = self.graves_after(floor)
+        update.graves = tuple(starmap(Grave, graves))
+        if update.project or update.apart:
+            update.graves = tuple(g for g in update.graves if update.covers(self.buried(g)))
 
     def lacks_graves_for(self, update: Update, reached: int) -> bool:
-        return reached < update.omitted or not all(
-            grave.row or grave.id in self.rows or grave.id in self.graves for grave in update.graves
-        )
+        for grave in update.graves:
+            if not (grave.row or self.get(grave.id, True)):
+                return True
+        return reached < update.omitted
 
     def lose(self, project: bytes, revision: int) -> None:
         """Graves of that project may be missing, up to that revision."""
@@ -246,58 +208,40 @@ class SiteCopy(Version):
         if len(losses) > MAX_LOSSES:
             self.lose(EVERY_PROJECT, losses.pop(next(filter(None, losses))))
 
-    def difference(self, update: Update) -> tuple[tuple[Row, ...], list[bytes]]:
+    def difference(self, update: Update) -> tuple[tuple[Row, ...], tuple[bytes, ...]]:
         """The rows to put, and the ids of those to remove."""
-        held, rows, gone = self.rows, update.covered(update.rows), update.gone_ids()
-        if update.is_whole:
-            kept = {row[:ID_BYTES] for row in rows}
-            rows = tuple(row for row in rows if held.get(row[:ID_BYTES]) != row)
-            gone = [each for each in dict.fromkeys([*held, *gone]) if each not in kept]
+        rows, gone = update.covered(update.rows), update.gone_ids()
+        if update.is_whole and self.count:
+            kept, held = {row[:ID_BYTES] for row in rows}, (r[:ID_BYTES] for r in self.rows())
+            rows = tuple(row for row in rows if self.get(row) != row)
+            gone = tuple(each for each in dict.fromkeys([*held, *gone]) if each not in kept)
         if update.project or update.apart:
-            gone = [each for each in gone if each not in held or update.covers(held[each])]
+            gone = tuple(g for g in gone if not (row := self.get(g)) or update.covers(row))
         return rows, gone
 
     def digest_for(self, update: Update) -> int:
         """Of the rows that it covers, and of which projects it sets apart."""
         if update.project:
             return self._digest_of(update.project)
-        part = update.part
-        digest = self.digest if part is None or part == self.part else self._digest_of_part(part)
+        digest, part = self.digest, update.part
+        if part is not None and part != self.part:
+            digest = reduce(
+                xor, (s.digest for p, s in self.shares.items() if part_of(p) == part), 0
+            )
         for project in update.apart:
             digest ^= self._digest_of(project) ^ key_of(project)
         return digest
 
     def _digest_of(self, project: bytes) -> int:
-        if project not in self._digests:
-            if len(self._digests) > 2 * MAX_LATE_PROJECTS:
-                self._digests.clear()
-            prefix = project + bytes([LABEL_MARK])
-            own = (row for row in self.rows.values() if row.startswith(prefix, PROJECT_AT))
-            self._digests[project] = digest_of(own)
-        return self._digests[project]
+        return share.digest if (share := self.shares.get(project)) else 0
 
-    def tally(self, rows: tuple[Row, ...], gone: list[bytes]) -> None:
-        """Bring the projects' digests in step with a change that is about to be made."""
-        if (digests := self._digests) or self._part_digests:
-            olds = map(self.rows.get, [*(row[:ID_BYTES] for row in rows), *gone])
-            changed = *rows, *filter(None, olds)
-            self._tally_parts(changed if self._part_digests else ())
-            for row in changed if digests else ():
-                if (project := project_of(row)) in digests:
-                    digests[project] ^= int.from_bytes(row[TAG])
 
-    def sort_from(self, revision: int) -> None:
-        tail = self._rows_after((revision - 1).to_bytes(8) if revision else b"")
-        for row in sorted(tail, key=itemgetter(REVISION)):
-            self.rows[row[:ID_BYTES]] = self.rows.pop(row[:ID_BYTES])
+Version = SiteCopy | Late
 
-    def digest_after(self, rows: tuple[Row, ...], gone: list[bytes]) -> int:
-        digest, held, number = self.digest, self.rows.get, int.from_bytes
-        for row in rows:
-            digest ^= number(row[TAG])
-            if old := held(row[:ID_BYTES]):
-                digest ^= number(old[TAG])
-        for server_id in gone:
-            if old := held(server_id):
-                digest ^= number(old[TAG])
-        return digest
+
+def is_behind(held: Version, other: Update | Mark) -> bool:
+    # A state read after this one last changed is the later one whatever its revision, which is how
+    # a restored site wins. The skew keeps a cut peer from bringing the old history back.
+    return other.as_of > held.changed_at or (
+        other.revision > held.revision and other.as_of > held.as_of - ROUTE_SKEW_S
+    )

@@ -1,14 +1,15 @@
 """What a project's listed servers take of its quota, added up where the rows are."""
 
-from collections.abc import Generator, Iterable
+from collections.abc import Generator
 
 import msgspec
 
 from skerry.listing import rows
-from skerry.listing.copies.shelf import Block, Shelf
+from skerry.listing.copies.shelf import rows_by, summary
 from skerry.listing.query import Rendered
 from skerry.models.servers import Server
 from skerry.models.size import Size
+from skerry.native import Block, Shelf
 from skerry.runtime.budget import Budget
 
 
@@ -20,9 +21,8 @@ class _Total(msgspec.Struct):
 def by_site(shelf: Shelf) -> Generator[None, None, list[Rendered]]:
     """Long work. A site's total goes by the id of one of its servers, and is dated like a row."""
     totals: dict[str, tuple[rows.Row, Size]] = {}
-    # A block that is joined or split meanwhile keeps the rows that it had, so none counts twice.
-    for block in list(shelf.blocks_from(None, descending=False)):
-        for (site, size), alike in (yield from block.rows_by(_site_and_charge)).items():
+    for block in shelf.blocks():
+        for (site, size), alike in (yield from rows_by(block, _site_and_charge)).items():
             row, total = totals.get(site, (alike[0], Size()))
             totals[site] = row, total + size * len(alike)
             yield None
@@ -32,17 +32,18 @@ def by_site(shelf: Shelf) -> Generator[None, None, list[Rendered]]:
 
 def elsewhere(block: Block, site: int, budget: Budget) -> Size | None:
     """At all sites but one. None if that would decode more rows than the budget has left."""
-    if (_charge,) not in block.known and not budget.take(permits=len(block.rows)):
+    if _charges not in block.known and not budget.take(permits=block.count):
         return None
-    return block.summary(_charge) - block.summary(_charge_at, site)
+    total, by_site = summary(block, _charges)
+    return total - by_site[site] if site in by_site else total
 
 
-def _charge(held: Iterable[rows.Row]) -> Size:
-    return sum((rows.unpack(row).charge for row in held), Size())
-
-
-def _charge_at(held: list[rows.Row], site: int) -> Size:
-    return _charge(row for row in held if rows.site_of(row) == site)
+def _charges(held: list[rows.Row]) -> tuple[Size, dict[int, Size]]:
+    by_site: dict[int, Size] = {}
+    for row, server in zip(held, rows.split_bodies(rows.join_bodies(held)), strict=True):
+        site = rows.site_of(row)
+        by_site[site] = by_site[site] + server.charge if site in by_site else server.charge
+    return sum(by_site.values(), Size()), by_site
 
 
 def size_of(listed: Server | Rendered) -> Size:

@@ -7,18 +7,20 @@ work falls on whoever reads, and a page costs the same however many rows the she
 import asyncio
 from collections.abc import Generator, Iterable, Iterator
 
-from skerry.listing.copies.shelf import EVERY_PROJECT, MAX_BLOCK_ROWS, Shelf, Shelves
+from skerry.listing.copies.index import Index, Shelves
+from skerry.listing.copies.shelf import EVERY_PROJECT, NO_ROWS, rows_of
 from skerry.listing.query import ListQuery
 from skerry.listing.rows import ID_BYTES, Row, unpack
 from skerry.mapper.selection import BY_ID, position_of
+from skerry.native import Shelf
 from skerry.runtime import Runtime
 
 MAX_VIEWS = 64
 # Also of every project at once.
 MAX_VIEWS_OF_A_PROJECT = 3
 KEEP_UNREAD_S = 300.0
-
-_NO_ROWS = Shelf()
+# The view of a project with no more rows than this is soon made again.
+FEW_ROWS = 256
 
 
 def position_of_row(row: Row, sort: str) -> bytes:
@@ -30,38 +32,41 @@ def arranged(found: Iterable[Row], query: ListQuery) -> list[Row]:
 
 
 class View:
-    def __init__(self, shelves: Shelves, project: bytes, sort: str) -> None:
+    def __init__(self, index: Index, shelves: Shelves, project: bytes, sort: str) -> None:
         self.shelf, self.read_at, self._sort = Shelf(), 0.0, sort
+        self._rank_of, self._shelves = index.rank_of, shelves
         names = list(shelves) if project == EVERY_PROJECT else [project]
-        self._unfiled = (row for name in names if name in shelves for row in shelves[name].rows())
+        blocks = (block for name in names for block in shelves.get(name, NO_ROWS).blocks())
+        self._unfiled = (row for block in blocks for row in rows_of(block))
         self._is_built = False
         # By id: the row as it is on this shelf, and as it is now.
         self._changed: dict[bytes, tuple[Row | None, Row | None]] = {}
 
-    def note(self, server_id: bytes, old: Row | None, new: Row | None) -> None:
-        filed = self._changed.pop(server_id, (old, None))[0]
-        if filed or new or not self._is_built:
-            self._changed[server_id] = filed, new
+    def note(self, shelves: Shelves, old: Row | None, new: Row | None) -> None:
+        if shelves is self._shelves:
+            filed = self._changed.pop(server_id := (new or old or b"")[:ID_BYTES], (old, None))[0]
+            if filed or new or not self._is_built:
+                self._changed[server_id] = filed, new
 
     def catch_up(self) -> Iterator[None]:
         """Long work, which several readers may share."""
         for row in self._unfiled:
             if row[:ID_BYTES] not in self._changed:
-                self.shelf.put(position_of_row(row, self._sort), row)
+                self.shelf.set(position_of_row(row, self._sort), row, self._rank_of(row))
             yield None
         self._is_built = True
         while self._changed:
             old, new = self._changed.popitem()[1]
             if old:
-                self.shelf.discard(position_of_row(old, self._sort))
+                self.shelf.set(position_of_row(old, self._sort), None)
             if new:
-                self.shelf.put(position_of_row(new, self._sort), new)
+                self.shelf.set(position_of_row(new, self._sort), new, self._rank_of(new))
             yield None
 
 
 class Views:
-    def __init__(self, runtime: Runtime, shelves: Shelves) -> None:
-        self._runtime, self.shelves = runtime, shelves
+    def __init__(self, runtime: Runtime, index: Index, shelves: Shelves) -> None:
+        self._runtime, self._index, self.shelves = runtime, index, shelves
         # Least recently read first.
         self._views: dict[tuple[bytes, str], View] = {}
         self._is_sweeping = False
@@ -69,7 +74,7 @@ class Views:
     def shelf_for(self, query: ListQuery) -> Generator[None, None, Shelf]:
         """Long work. The shelf is current when it ends."""
         project, sort = key = query.project, "id" if query.is_by_id else query.sort
-        by_id = self.shelves.get(project, _NO_ROWS)
+        by_id = self.shelves.get(project, NO_ROWS)
         if project != EVERY_PROJECT and sort == "id":
             return by_id
         while True:
@@ -86,8 +91,8 @@ class Views:
             self._close(own[0])
         elif len(self._views) >= MAX_VIEWS:
             self._close(min(self._views, key=self._worth))
-        view = View(self.shelves, project, sort)
-        self.shelves.watch(project, view.note)
+        view = View(self._index, self.shelves, project, sort)
+        self._index.watch(project, view.note)
         self._runtime.counts["listing_views_built"] += 1
         if not self._is_sweeping:
             self._is_sweeping = True
@@ -95,11 +100,10 @@ class Views:
         return view
 
     def _worth(self, key: tuple[bytes, str]) -> bool:
-        """A small project's view goes first, as it is soon made again."""
-        return key[0] == EVERY_PROJECT or len(self.shelves.get(key[0], _NO_ROWS)) > MAX_BLOCK_ROWS
+        return key[0] == EVERY_PROJECT or self.shelves.get(key[0], NO_ROWS).count > FEW_ROWS
 
     def _close(self, key: tuple[bytes, str]) -> None:
-        self.shelves.unwatch(key[0], self._views.pop(key).note)
+        self._index.unwatch(key[0], self._views.pop(key).note)
 
     async def _sweep(self) -> None:
         while self._views:

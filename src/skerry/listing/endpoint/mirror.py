@@ -9,7 +9,6 @@ import asyncio
 import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
-from operator import attrgetter
 from typing import TypeVar
 
 from skerry.listing import deletions, rows
@@ -38,12 +37,11 @@ SYNC_TIMEOUT_S = 4.0
 SHARE_READ_FOR_S = 0.06
 
 T = TypeVar("T")
-_revision_of = attrgetter("revision")
 
 
 class Mirror:
     def __init__(self, homes: Homes, site_number: int) -> None:
-        self.index = Index(homes.runtime.clock, keeps_recent_graves=False)
+        self.index = Index(homes.runtime.clock, is_mirror=True)
         self.copy = SiteCopy(site_number)
         self._homes, self._clock = homes, homes.runtime.clock
         self._searcher = Searcher(homes.runtime, self.index)
@@ -179,7 +177,7 @@ class Mirror:
         for change in changes:
             if change.after:
                 waiting[head_of(change.after).project_id][change.key] = change
-            elif rows.id_bytes((head := head_of(change.before)).id) in copy.rows:
+            elif copy.get(rows.id_bytes((head := head_of(change.before)).id)):
                 waiting[head.project_id][change.key] = change
             elif waiting[head.project_id].pop(change.key, None) and not waiting[head.project_id]:
                 del waiting[head.project_id]
@@ -192,26 +190,20 @@ class Mirror:
             return
         changes = [change for waiting in self._waiting.values() for change in waiting.values()]
         self._note_losses(len(graves))
-        was_touched = next(reversed(copy.rows.values()), b"")[rows.REVISION] > since.to_bytes(8)
-        self._shelve(sorted(changes, key=_revision_of), graves)
-        if was_touched:
-            copy.sort_from(since + 1)
+        self._shelve(changes, graves)
         self._waiting.clear()
         copy.revision = self._followed
         self._note_buried(self._followed)
 
     def _shelve(self, changes: Iterable[StoredChange], graves: Sequence[Grave]) -> None:
-        copy, packed, gone = self.copy, [], []
+        packed, gone = [], []
         for change in changes:
             if change.after:
                 packed.append(rows.framed(change.after))
             else:
                 gone.append(rows.id_bytes(rows.head_of(change.before).id))
         if packed or gone or graves:
-            # A worker publishes nothing, so it needs no digest.
-            put = tuple(packed)
-            digest = 0 if self._homes.is_worker else copy.digest_after(put, gone)
-            self.index.change(copy, put, gone, copy.revision, digest, graves)
+            self.index.change(self.copy, tuple(packed), tuple(gone), graves)
 
     async def _read_deletions(
         self, revision: int, make: Callable[[Deletion], T], each_turn: Callable[[], object]
@@ -263,13 +255,11 @@ class Mirror:
             return
         for change in changes.values():
             table[change.key] = rows.framed(change.after) if change.after else b""
-        packed = sorted(filter(None, table.values()), key=lambda row: row[rows.REVISION])
-        whole = Update(self.copy.number, local.revision, rows.digest_of(packed), 0, tuple(packed))
+        packed = tuple(filter(None, table.values()))
+        whole = Update(self.copy.number, local.revision, rows.digest_of(packed), 0, packed)
         whole.graves = tuple(graves)
         whole.is_whole, whole.forgotten = True, deletions.forgotten_revision(local)
-        self.copy.digest = rows.digest_of(self.copy.rows.values())
         self.index.install(self.copy, whole)
-        self.copy.sort_from(0)
         self._waiting.clear()
         self._note_buried(FROM_THE_START if self._unburied else local.revision)
         self._is_loaded, self._followed = True, local.revision

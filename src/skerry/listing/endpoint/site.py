@@ -198,7 +198,7 @@ class SiteListing:
         for site in self._topology.sites():
             summary = known.get(site.name) or SiteSummary(site.name, None, 0)
             if site.number == self._number and is_fresh:
-                summary = SiteSummary(site.name, 0, len(self._mirror.copy.rows), hosts)
+                summary = SiteSummary(site.name, 0, self._mirror.copy.count, hosts)
             elif summary.age_ms is not None:
                 summary = replace(summary, age_ms=summary.age_ms + elapsed_ms)
             summaries.append(summary)

@@ -17,8 +17,8 @@ from msgspec import structs
 from skerry.directory import Caller
 from skerry.listing import deletions, rows
 from skerry.listing.copies.filters import Filters
-from skerry.listing.copies.search import NO_SITE, Sought
-from skerry.listing.copies.shelf import EVERY_PROJECT
+from skerry.listing.copies.search import Sought
+from skerry.listing.copies.shelf import EVERY_PROJECT, NO_SITE
 from skerry.listing.copies.views import position_of_row
 from skerry.listing.endpoint.asking import (
     FOR_A_PAGE,
@@ -441,7 +441,7 @@ class Sources:
         await self._mirror.catch_up()
         query, copy = wanted.sought.query, self._mirror.copy
         update = copy.since(revision)
-        buried = [copy.graves[grave.id][1].row for grave in update.graves]
+        buried = map(copy.buried, update.graves)
         listed = (*update.rows, *(buried if query.with_deleted else ()))
         own = [row for row in listed if query.project in (EVERY_PROJECT, rows.project_of(row))]
         return [

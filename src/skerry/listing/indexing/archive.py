@@ -98,7 +98,7 @@ class Archive:
 
         def is_due(site: int) -> bool:
             saved, saved_at = self._saved.get(site, _NEVER)
-            gap_s = min(len(copies[site].rows) / SAVED_ROWS_PER_S, longest_gap_s)
+            gap_s = min(copies[site].count / SAVED_ROWS_PER_S, longest_gap_s)
             return now - saved_at > gap_s and self._state(copies[site]) != saved
 
         held = copies.keys() & sites

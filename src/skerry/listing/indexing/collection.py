@@ -17,6 +17,7 @@ from skerry.listing.copies.shelf import EVERY_PROJECT
 from skerry.listing.copies.site_copy import SiteCopy
 from skerry.listing.indexing.archive import Archive
 from skerry.listing.indexing.lateness import LAGGING_S, PATIENCE_S
+from skerry.listing.indexing.provisions import Provisions
 from skerry.listing.indexing.second_opinions import SecondOpinions
 from skerry.listing.indexing.tenancies import Tenancies
 from skerry.listing.polling import retirements
@@ -80,6 +81,7 @@ class Collection:
         voter.denies, self.marks = self._knows_better, Marks(homes)
         self._publisher.calm, self.omissions.calm_of_peers = self._calm, self._calm_of_peers
         self.tenancies = Tenancies(self._intake, disk)
+        self.provisions = Provisions(self._intake, self.tenancies)
         self._second_opinions = SecondOpinions(self._intake)
         self.is_ready = False
         self._peers: dict[str, Upstream] = {}
@@ -307,8 +309,8 @@ class Collection:
 
     def _knows_better(self, lacking: Revisions) -> list[int]:
         """The sites that another node lacks, and should get from here."""
-        held, lags_at = self._index.watermarks, self._clock.monotonic() - LAGGING_S
-        fresh = (site for site in lacking if held.get(site, lags_at) > lags_at)
+        as_of, lags_at = self._index.as_of, self._clock.monotonic() - LAGGING_S
+        fresh = (site for site in lacking if as_of(site) > lags_at)
         return [site for site in fresh if site not in self._index.partial]
 
     @property
@@ -316,19 +318,21 @@ class Collection:
         return SLACK_TIMES * self._rpc.runtime.strain.late_s
 
     def _tend_sites(self, now: float) -> None:
-        runtime, held, old = self._rpc.runtime, self._index.watermarks, now - SILENT_S
+        runtime, index, old = self._rpc.runtime, self._index, now - SILENT_S
         slack_s = self._slack_s
-        for number in sorted((*held.older_than(old), *self.lateness.unheld())):
+        for number in sorted((*index.older_than(old), *self.lateness.unheld())):
             site = self._rpc.topology.site_by_number(number)
             if site and site.name not in self._followed_sites:
                 self._follow(site)
         for followed in list(self._followed_sites.values()):
-            if followed.site.number not in held and self._may_come_from_a_peer(followed, now):
+            if followed.site.number not in index.copies and self._may_come_from_a_peer(
+                followed, now
+            ):
                 continue
             if (
                 followed.earlier
                 and not followed.upstreams
-                and held.get(followed.site.number, old) > old
+                and index.as_of(followed.site.number) > old
             ):
                 del self._followed_sites[followed.site.name]
                 continue
@@ -374,5 +378,5 @@ class Collection:
         if followed.is_far:
             # To a node that is cut off every peer is dead, and it must not dial the whole fleet.
             return not alive and now - self.lateness.cut_off_at(SILENT_S) > SILENT_S
-        age_s = now - max(self._index.watermarks.get(number, -math.inf), self._awake_since)
+        age_s = now - max(self._index.as_of(number), self._awake_since)
         return age_s >= SILENT_S + (2 * ROUND_S + slack_s) * alive

@@ -109,7 +109,7 @@ class Lateness:
     def lacking(self, age_s: float = BOUND_S) -> list[int]:
         """The sites of which it has no copy, and then those with an older one, oldest first."""
         unheld = filter(self.served_sites.__contains__, self.unheld())
-        old = self._index.watermarks.older_than(self._now() - age_s)
+        old = self._index.older_than(self._now() - age_s)
         return [*unheld, *filter(self.served_sites.__contains__, old)]
 
     def unheld(self) -> list[int]:
@@ -122,11 +122,11 @@ class Lateness:
 
     def lagging_since(self, time: float, but_also: str) -> list[int]:
         """Those that have begun to lag since then, and that peer's site if it lags at all."""
-        held, site = self._index.watermarks, self.site_of(but_also)
+        as_of, site = self._index.as_of, self.site_of(but_also)
         return [
             number
             for number in self.lacking(LAGGING_S)
-            if held.get(number, -math.inf) + LAGGING_S >= time or self.live_sites[number] == site
+            if as_of(number) + LAGGING_S >= time or self.live_sites[number] == site
         ]
 
     def awaited_from_peers(self) -> list[int]:
@@ -175,21 +175,21 @@ class Lateness:
 
     def doubted(self) -> list[int]:
         """The sites that have been silent since before this node was last away."""
-        held, back_at = self._index.watermarks, max(self._started_at, self._back_at[BOUND_S])
+        as_of, back_at = self._index.as_of, max(self._started_at, self._back_at[BOUND_S])
         # Rows from a disk that are not known to be the last say so by their age.
         oldest = self._now() - UNKNOWN_AGE_S
         return [
             site
             for site in self.lacking(max(DOUBTED_S, self._now() - back_at - ROUND_S))
-            if oldest < held.get(site, oldest) < back_at > self.confirmed_at.get(site, -math.inf)
+            if oldest < as_of(site) < back_at > self.confirmed_at.get(site, -math.inf)
         ]
 
     def sure_of(self, sites: list[int]) -> list[int]:
         """Those of which no index can have listed later rows than this node has."""
         if not sites or self.out_of_touch_s():
             return []
-        held, oldest = self._index.watermarks, self._now() - UNKNOWN_AGE_S
-        return [site for site in {*sites} - {*self.doubted()} if held.get(site, oldest) > oldest]
+        as_of, oldest = self._index.as_of, self._now() - UNKNOWN_AGE_S
+        return [site for site in {*sites} - {*self.doubted()} if as_of(site) > oldest]
 
     def settle_doubts(self, hears_most: bool) -> None:
         """An index that stands at a cut site has shown its later rows to no other site."""
@@ -214,9 +214,13 @@ class Lateness:
         in_touch_at = max([self._heard_at, *self.confirmed_at.values()])
         return max(self._now() - in_touch_at - BOUND_S, 0)
 
+    def was_apart(self, site: str) -> bool:
+        """Only such a site can be given a worse `state` than one that has no name."""
+        return self._now() < self._apart_at.get(site, -math.inf) + AFTER_A_CUT_S
+
     def _doubts_others(self, asking_site: str) -> bool:
         doubted = self.doubted()
-        if self._now() < self._apart_at.get(asking_site, -math.inf) + AFTER_A_CUT_S:
+        if self.was_apart(asking_site):
             silent = self.lacking(DOUBTED_S)
             doubted += silent if self._lacks_a_peer() else filter(self.is_owed, silent)
         return any(self.live_sites[site] != asking_site for site in doubted)
@@ -258,8 +262,7 @@ class Lateness:
 
     def must_compare_since(self, age_s: float = LAGGING_S) -> float:
         """A comparison that was sent after this time covered every copy of that age."""
-        held = self._index.watermarks
-        lagged = [held.get(n, -math.inf) + LAGGING_S for n in self.lacking(age_s)[-1:]]
+        lagged = [self._index.as_of(n) + LAGGING_S for n in self.lacking(age_s)[-1:]]
         return max(*lagged, self._started_at, self._back_at[BOUND_S]) if lagged else -math.inf
 
     def state(self, project: bytes | None, asking_site: str) -> State:
@@ -313,7 +316,7 @@ class Lateness:
     def _offered_old(self, project: bytes | None) -> list[Key]:
         if not self._offers:
             return []
-        old = (*self._index.watermarks.older_than(self._now() - DOUBTED_S), *self.unheld())
+        old = (*self._index.older_than(self._now() - DOUBTED_S), *self.unheld())
         keys = [(site, EVERY_PROJECT) for site in old]
         for site, copy in self._index.partial.items():
             keys += [(site, each) for each in copy.late if project in (None, each)]

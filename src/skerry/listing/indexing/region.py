@@ -18,7 +18,6 @@ from skerry.listing.copies.shelf import EVERY_PROJECT
 from skerry.listing.endpoint.merge import LAST_KNOWN_AGE_S, site_in
 from skerry.listing.indexing.collection import Collection
 from skerry.listing.indexing.lateness import LAGGING_S, PATIENCE_S, State
-from skerry.listing.indexing.provisions import Provisions
 from skerry.listing.indexing.readers import Readers
 from skerry.listing.parts import is_in, part_of_row
 from skerry.listing.polling.arrivals import Revisions
@@ -109,7 +108,7 @@ class RegionListing:
         self._renderings = Renderings(styles or {})
         self._rendering = Budget(self._clock, RENDERED_PER_S, RENDERED_AT_ONCE)
         self._roomy = lru_cache(SHAPES_KEPT)(self._find_room)
-        self._provisions = Provisions(self._clock, self.index, self._tenancies, self._codec)
+        self._provisions = self.collection.provisions
         homes.rpc.serve(ADD_UP, self._serve_add_up, lambda peer: peer.role == "site")
         homes.rpc.serve(PROVIDE, self._serve_provide, lambda peer: peer.role == "site")
         homes.rpc.serve(ROOMY, self._serve_roomy, lambda peer: peer.role == "site")
@@ -244,8 +243,6 @@ class RegionListing:
         query, standings = request.query, list[_Standing]()
         await self._readers.turn(query.project_id, is_later_page=request.after is not None)
         filters = check_query(query)
-        # Such polls are a part of the ordinary load, so they must not starve behind the pages.
-        is_plain_poll = news and filters.is_empty and query.project_id and query.is_by_id
         found = await self._searcher.find(
             Sought(query, filters, request.after, request.count, request.without_site),
             news,
@@ -254,7 +251,6 @@ class RegionListing:
                     peer, query.project or None, request.about_sites, request.wants_row_ages
                 )
             ),
-            partial(self._readers.turn, query.project_id, True) if is_plain_poll else None,
         )
         (standing,) = standings
         self._require_part(request.part, query.project_id)
@@ -387,9 +383,7 @@ class RegionListing:
             copy = self.index.copies.get(number)
             age_ms = at_most_ms(now - copy.oldest().as_of) if copy else None
             summaries.append(
-                SiteSummary(
-                    name, age_ms, len(copy.rows) if copy else 0, copy.hosts if copy else None
-                )
+                SiteSummary(name, age_ms, copy.count if copy else 0, copy.hosts if copy else None)
             )
         return summaries
 
@@ -412,11 +406,11 @@ class RegionListing:
         self, asker: Identity, project: bytes | None, about: list[int], dates_all: bool = False
     ) -> _Standing:
         """Of one project's rows, or with None of every project's."""
-        copies, held, dates = self.index.copies, self.index.held, self.index.watermarks
+        copies, held, dates = self.index.copies, self.index.held, self.index
         revisions = {number: copies[number].revision for number in about if number in copies}
         lags_at = self._clock.monotonic() - LAGGING_S
         lagging, others = {*dates.older_than(lags_at)}, dates.oldest_since(lags_at)
-        watermarks = dates.copy() if dates_all else {n: dates[n] for n in (*lagging, *revisions)}
+        watermarks = {n: copies[n].as_of for n in (copies if dates_all else (*lagging, *revisions))}
         for number, copy in self.index.partial.items():
             late = copy.oldest() if project is None else copy.late.get(project, copy)
             watermarks[number] = late.as_of
@@ -433,7 +427,9 @@ class RegionListing:
         if (state := self._lateness.state(project, asker.site)) >= State.AWAY:
             # An age may be overstated. The asker then names every site, or asks another node.
             past_bound = self._clock.monotonic() - PATIENCE_S
-            watermarks = {n: min(at, past_bound) for n, at in (dates | watermarks).items()}
+            watermarks = {
+                n: min(at, past_bound) for n, at in (dates.watermarks | watermarks).items()
+            }
             lagging, others = set(watermarks), math.inf
         if asker.site != self._rpc.site and (
             self._lateness.is_shut_in() or self._lateness.is_on_the_smaller_side()
@@ -446,7 +442,7 @@ class RegionListing:
 
     def _age_of_available_ms(self) -> float:
         now = self._clock.monotonic()
-        oldest = self.index.watermarks.oldest_since(now - BOUND_S)
+        oldest = self.index.oldest_since(now - BOUND_S)
         return min(at_most_ms(now - min(oldest, now)), BOUND_MS)
 
 

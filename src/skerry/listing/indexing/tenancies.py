@@ -22,7 +22,6 @@ from skerry.listing.endpoint.merge import UNKNOWN_AGE_S
 from skerry.listing.indexing.tenant_file import ADD_TENANTS, TENANTS, TenantFile, packed
 from skerry.listing.neighbours import ask_each
 from skerry.listing.rounds import BOUND_S, ROUND_S, SILENT_S
-from skerry.listing.rows import project_of
 from skerry.listing.streams.upstream import Intake
 from skerry.net.topology import Group
 from skerry.runtime.disk import Disk
@@ -46,8 +45,10 @@ class Tenancies:
         self._pruned: defaultdict[str, dict[bytes, int]] = defaultdict(dict)
         # The pairs that no other node has saved, each with its site's state before it came.
         self._unshared: dict[bytes, dict[int, Mark]] = {}
+        # It vouches only for these, or a node that had lost its file would for a dead site.
+        self._in_touch = 0
         self._is_wanted, self._shared = asyncio.Event(), asyncio.Condition()
-        intake.index.on_new_row = self._add
+        intake.index.on_newcomer = self._add
         self.file.gathered, self.file.prune = self._gathered, self._prune
 
     def unshared(self, project: bytes) -> dict[tuple[bytes, int], Mark]:
@@ -65,7 +66,7 @@ class Tenancies:
 
     def _add(self, project: bytes, site: int) -> None:
         if self.file.add(project, 1 << site) and self._rpc.topology.names_in(self._rpc.group)[1:]:
-            self._unshared.setdefault(project, {})[site] = self._index.state_before
+            self._unshared.setdefault(project, {})[site] = Mark(*self._index.state_before)
             self._is_wanted.set()
             self._is_wanted.clear()
             for unsent in self._unsent.values():
@@ -84,7 +85,7 @@ class Tenancies:
 
     def blind_spots(self) -> list[int]:
         """The sites of which neither the last rows nor the projects are known."""
-        gathered, old = self._gathered(), sorted(self._lateness.lacking())
+        gathered, old = self._gathered(), sorted(self._lateness.lacking(UNKNOWN_AGE_S - BOUND_S))
         return [site for site in old if not (site in gathered or self._has_last_rows(site))]
 
     async def start(self) -> None:
@@ -99,6 +100,7 @@ class Tenancies:
             if self._index.held & ~self.file.pairs[EVERY_PROJECT]:
                 for site in filter(self._has_last_rows, self._index.copies):
                     self.file.add(EVERY_PROJECT, 1 << site)
+            self._in_touch = self._index.held & ~sum(map((1).__lshift__, self._lateness.lacking()))
             for name in self._rpc.topology.names_in(self._rpc.group):
                 if name != self._rpc.name and name not in self._unsent:
                     self._unsent[name] = {}
@@ -109,11 +111,11 @@ class Tenancies:
     async def _share(self, name: str) -> None:
         unsent, run, told_at, told_whole = self._unsent[name], b"", -math.inf, 0
         while self._rpc.topology.member(name):
-            # Only of sites in touch, or a node that had lost its file would vouch for a dead one.
-            whole = self._index.held & ~sum(1 << site for site in self._lateness.lacking())
+            whole = self._in_touch
             if not (unsent or whole & ~told_whole or self._now() > told_at + REPEAT_S):
                 with suppress(TimeoutError):
-                    await asyncio.wait_for(self._is_wanted.wait(), ROUND_S)
+                    async with asyncio.timeout(ROUND_S):
+                        await self._is_wanted.wait()
                 continue
             pairs = {p: self.file.pairs.get(p, 0) for p in islice(unsent, PROJECTS_PER_CALL)}
             whole *= bool(run) and len(pairs) == len(unsent)
@@ -129,6 +131,8 @@ class Tenancies:
                 if sites == self.file.pairs.get(project, 0):
                     del unsent[project]
                     self._unshared.pop(project, None)
+            if not unsent:
+                unsent.clear()  # Or each walk of it would pass all the places that it has had.
             told_at, told_whole = self._now(), told_whole | whole
             if reply != run:
                 unsent.update(dict.fromkeys(filter(None, self.file.pairs)))
@@ -180,7 +184,7 @@ class Tenancies:
 
     def _has_last_rows(self, site: int) -> bool:
         oldest = self._now() - UNKNOWN_AGE_S
-        return self._index.watermarks.get(site, oldest) > oldest
+        return self._index.as_of(site) > oldest
 
     async def _prune(self) -> None:
         """Of the projects that have left a site which is in touch."""
@@ -189,7 +193,7 @@ class Tenancies:
         for site in list(copies):
             if site in copies and site not in self._lateness.lacking():
                 copy = copies[site]
-                here = {EVERY_PROJECT, *copy.late, *map(project_of, copy.rows.values())}
+                here = {EVERY_PROJECT, *copy.late, *copy.shares}
                 for project in [p for p in on_file[site] if p not in here]:
                     pairs[project] ^= 1 << site
                     for name, unsent in self._unsent.items():

@@ -6,7 +6,9 @@ of the two times, and places a poll's start by the later.
 """
 
 import math
+from array import array
 from collections import deque
+from itertools import compress
 from typing import NamedTuple
 
 from skerry.listing.polling.arrivals import Arrivals
@@ -52,10 +54,10 @@ class Reading(NamedTuple):
 class Consensus:
     def __init__(self, clock: Clock) -> None:
         self._now, self._wall = clock.monotonic, clock.wall
-        # By site: what this node has read itself, and the latest from anywhere.
         self._own: dict[int, Reading] = {}
-        # The latter is when it was heard, and its span's bounds less their clocks' rates times now.
-        self._all: dict[int, tuple[float, float, float]] = {}
+        # By site, of the latest from anywhere: when it was heard, and its span's bounds less their
+        # clocks' rates times then. Thousands of small objects would take ten times as long to rank.
+        self._heard_at, self._lows, self._highs = array("d"), array("d"), array("d")
         self._agreed: deque[Reading] = deque()
         # By the latest time shown, how many milliseconds the monotonic clock was ahead of it.
         self._offsets = Arrivals()
@@ -70,8 +72,12 @@ class Consensus:
         now = self._now()
         slow, fast = now * (1 - MAX_DRIFT), asked_at * (1 + MAX_DRIFT)
         for site, span in walls.items():
-            if math.isfinite(span.earliest + span.latest):
-                self._all[site] = now, span.earliest - slow, span.latest - fast
+            if math.isfinite(span.earliest + span.latest) and 0 <= site < 1 << 15:
+                if (lacked := site + 1 - len(self._lows)) > 0:
+                    for column in (self._heard_at, self._lows, self._highs):
+                        column.extend([-math.inf] * lacked)
+                self._heard_at[site] = now
+                self._lows[site], self._highs[site] = span.earliest - slow, span.latest - fast
                 if is_own:
                     self._own[site] = Reading(span, asked_at, now)
 
@@ -86,10 +92,10 @@ class Consensus:
     def agree(self, sites_heard: int) -> None:
         """Most of their clocks are no earlier than the span, and most are no later."""
         now = self._now()
-        spans = [each for each in self._all.values() if now - each[0] < LEASE_S]
-        if len(spans) < (most := max(sites_heard, len(spans)) // 2 + 1):
+        are_recent = list(map((now - LEASE_S).__lt__, self._heard_at))
+        lows, highs = list(compress(self._lows, are_recent)), compress(self._highs, are_recent)
+        if len(lows) < (most := max(sites_heard, len(lows)) // 2 + 1):
             return
-        _, lows, highs = zip(*spans, strict=True)
         earliest = sorted(lows)[-most] + now * (1 - MAX_DRIFT)
         latest = sorted(highs)[most - 1] + now * (1 + MAX_DRIFT)
         if latest - earliest <= MAX_AHEAD_S:

@@ -10,23 +10,19 @@ which sites any poll may have left out since then, and from which revision (see 
 
 import math
 from collections.abc import Callable, Collection, Container, Mapping
-from functools import cached_property
 from typing import NamedTuple
 
-from skerry.listing import rows
 from skerry.listing.copies.index import Index
-from skerry.listing.copies.shelf import EVERY_PROJECT, Block, Stirred, latest
+from skerry.listing.copies.shelf import EVERY_PROJECT, Sieve
 from skerry.listing.copies.site_copy import SiteCopy
 from skerry.listing.polling.arrivals import FROM_THE_START, Floors, Revisions
 from skerry.listing.protocol import Retirements
 from skerry.runtime import Clock
 
-# A block remembers the changes of so long before a poll's time, as other polls may be behind.
-MARGIN_MS, MARGIN_REVISIONS = 60_000, 10_000
 # For so long after a doubt arose, a poll that a silent node might yet save gets 503, and not 400.
 DOUBT_S = 120.0
 # For a time that is still to come.
-NOTHING_NEW = Floors(2**63, 2**63)
+NOTHING_NEW = Floors(2**63 - 1, 2**63 - 1)
 
 _START_OVER = "Not every change can be listed, so list all the servers, and poll on from there."
 SITE_RETIRED = f"Since that time a site was retired, with any servers there. {_START_OVER}"
@@ -42,81 +38,23 @@ class Debt(NamedTuple):
     left_out: Revisions | None
 
 
-class Ranking(NamedTuple):
-    """A poll lists the rows whose ranks reach the first, or for the deleted the second."""
+class News(NamedTuple):
+    """Which rows a poll lists: by their stamp, by their rank, or as their site is owed."""
 
-    of: Callable[[rows.Row], float]
-    first: tuple[float, float]
-    # How far the ranks rise in MARGIN_MS.
-    margin: float
-
-
-class News:
-    """Which rows a poll lists: by their rank, by their stamp, or as their site is owed."""
-
-    def __init__(
-        self,
-        stamp_ms: int,
-        ranking: Ranking,
-        owed: Mapping[int, Floors] = {},
-        is_of_deleted: bool = False,
-    ) -> None:
-        self._stamp_ms, self._ranking, self._rank = stamp_ms, ranking, ranking.first[is_of_deleted]
-        self._owed, self._side = owed, int(is_of_deleted)
-        self._owed_sites = sum(1 << site for site in owed)
+    stamp_ms: int
+    # Of the living and of the deleted. See `Index.rank_of`.
+    ranks: tuple[float, float]
+    owed: Mapping[int, Floors] = {}
 
     @classmethod
     def by_revision(cls, stamp_ms: int, floors: Floors) -> "News":
-        first = floors.living + 1, floors.deleted + 1
-        return cls(stamp_ms, Ranking(_revision_of, first, MARGIN_REVISIONS))
+        return cls(stamp_ms, (floors.living + 1, floors.deleted + 1))
 
-    @cached_property
-    def of_deleted(self) -> "News":
-        return News(self._stamp_ms, self._ranking, self._owed, is_of_deleted=True)
-
-    def has(self, row: rows.Row) -> bool:
-        is_late = self._ranking.of(row) >= self._rank or self._is_owed(row)
-        return is_late or rows.stamps_of([row])[0] >= self._stamp_ms
-
-    def _is_owed(self, row: rows.Row) -> bool:
-        floors = self._owed.get(rows.site_of(row))
-        return floors is not None and _revision_of(row) > floors[self._side]
-
-    def among(self, block: Block) -> Collection[bytes]:
-        """Their positions. It reads each row once, and passes over a calm block at a glance."""
-        rank, stamp_ms, stirred = self._rank, self._stamp_ms, block.stirred
-        if rank == -math.inf:
-            return block.rows.keys()
-        if not stirred or rank < stirred.first[0] or stamp_ms < stirred.first[1]:
-            stirred = block.stirred = Stirred(self._first(), block.rows)
-        if stirred.unread:
-            self._read(block, stirred)
-        found: Collection[bytes] = ()
-        if stirred.last[0] >= rank or stirred.last[1] >= stamp_ms:
-            found = [p for p, (r, s) in stirred.rows.items() if r >= rank or s >= stamp_ms]
-        if stirred.sites & self._owed_sites:
-            held = block.rows
-            return {*found, *(p for p in block.positions_of(self._owed) if self._is_owed(held[p]))}
-        return found
-
-    def _first(self) -> tuple[float, int]:
-        return self._rank - self._ranking.margin, self._stamp_ms - MARGIN_MS
-
-    def _read(self, block: Block, stirred: Stirred) -> None:
-        positions, stirred.unread = list(stirred.unread), set()
-        held = [block.rows[position] for position in positions]
-        times = list(zip(map(self._ranking.of, held), rows.stamps_of(held), strict=True))
-        stirred.last = latest([stirred.last, *times])
-        stirred.sites |= sum(1 << site for site in rows.sites_of(held))
-        stirred.rows.update(zip(positions, times, strict=True))
-        if len(held) == len(block.rows) or self._stamp_ms > stirred.first[1] + 2 * MARGIN_MS:
-            rank, stamp_ms = stirred.first = latest([stirred.first, self._first()])
-            kept = stirred.rows.items()
-            stirred.rows = {p: at for p, at in kept if at[0] >= rank or at[1] >= stamp_ms}
-
-
-def _revision_of(row: rows.Row) -> int:
-    return int.from_bytes(row[rows.REVISION])
+    def sieves(self, without_site: int) -> list[Sieve]:
+        return [
+            Sieve(without_site, self.stamp_ms, rank, {n: at[side] for n, at in self.owed.items()})
+            for side, rank in enumerate(self.ranks)
+        ]
 
 
 def last_loss(copy: SiteCopy, project: bytes) -> int:
@@ -165,11 +103,7 @@ class Poll:
         if left_out is None and not self._is_future:
             since = -math.inf
         owed = {n: self.floors(n) for n in (left_out or {}).keys() & self._index.copies}
-        return News(stamp_ms, Ranking(self._arrival_of, (since, since), MARGIN_MS / 1000), owed)
-
-    def _arrival_of(self, row: rows.Row) -> float:
-        copy = self._index.copies.get(rows.site_of(row))
-        return copy.arrivals.time_of(_revision_of(row)) if copy else math.inf
+        return News(stamp_ms, (since, since), owed)
 
     def losses(self, project: bytes, sites: dict[int, str]) -> Revisions:
         """The sites of which some deletion may be missing, each with the latest such."""
@@ -208,7 +142,7 @@ class Polls:
         """Those of the sites of which the project's rows are older, each with its revision."""
         oldest, found = self._now() - age_s, {}
         doubted = (
-            *self._index.watermarks.older_than(oldest),
+            *self._index.older_than(oldest),
             *self._index.partial,
             *self._unheld(),
         )

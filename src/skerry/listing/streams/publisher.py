@@ -138,21 +138,18 @@ class Publisher:
             self._published[self._index.part][site] = copy.revision
 
     def _pack_with_quiet(self, revisions: dict[SiteCopy, int], part: IndexPart) -> Push:
-        changed, groups = {}, dict[float, Quiet]()
+        changed, groups = {}, defaultdict[float, list[tuple[int, int, int]]](list)
         for copy, revision in revisions.items():
             summary = copy.hosts, copy.room
             is_same = revision == copy.revision and summary == self._summaries.get(copy.number)
             is_plain = copy.part == part and not copy.late
             if is_same and is_plain and (self._pushes + copy.number) % FULL_EVERY:
-                as_of = _rounded(copy.as_of)
-                quiet = groups.get(as_of) or groups.setdefault(as_of, Quiet(as_of, [], [], []))
-                quiet.sites.append(copy.number)
-                quiet.revisions.append(revision)
-                quiet.digests.append(copy.digest)
+                groups[_rounded(copy.as_of)].append((copy.number, revision, copy.digest))
             else:
                 changed[copy], self._summaries[copy.number] = revision, summary
         push = self._pack(changed, part, is_rounded=True)
-        return replace(push, quiet=list(groups.values()), calm=self.calm())
+        quiet = [Quiet(as_of, *zip(*sites, strict=True)) for as_of, sites in groups.items()]
+        return replace(push, quiet=quiet, calm=self.calm())
 
     def _pack(
         self, revisions: dict[SiteCopy, int], part: IndexPart, is_rounded: bool = False

@@ -99,7 +99,7 @@ class Transfers:
                 continue
             if since is not None and 0 <= since <= copy.revision:
                 update = copy.narrowed(copy.since(since), pull.part)
-            elif (len(copy.rows) + len(copy.graves)) * LEAST_ROW_BYTES < plain_bytes:
+            elif (copy.count + copy.grave_count) * LEAST_ROW_BYTES < plain_bytes:
                 update = copy.narrowed(copy.whole(), pull.part)
                 update.arrivals = copy.arrivals.to_ages(self._now())
             else:

@@ -420,5 +420,5 @@ def _is_own_grave(grave: Grave, site: int) -> bool:
 
 def _repeats_an_id(update: Update) -> bool:
     """A repeat would cancel out of the digest."""
-    ids = [row[: rows.ID_BYTES] for row in update.rows] + update.gone_ids()
+    ids = [*(row[: rows.ID_BYTES] for row in update.rows), *update.gone_ids()]
     return len(set(ids)) < len(ids)
