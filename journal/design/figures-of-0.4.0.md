@@ -104,7 +104,7 @@ The scripts are in `benchmarks/`.
 | A tenant loses its only site | | It launches a median of 246 to 259 of its 499 spare cores elsewhere, where 0.3.0 gave 166 to 170. The same runs. | |
 | A fleet squeezed from five cores to one for 10 s | | Goodput was 36 to 48% of normal and still falling, where 0.3.0 had 22 to 31%. It was normal 4 s afterwards. `collapse.py`, 30 sites, three runs. | |
 | Floods of the dearest calls | no election; others' p99 within 2x | No flood caused an election, where five of twelve did in 0.3.0. Another tenant's status p99 rose from 1 ms to between 2 and 57. `floods.py`, simulated with real CPU time, [one run](bounded-work.md). | met for elections only |
-| One tenant's burst | listings never past 5 s | [Others' rows stay at 1.1 s](../../docs/reference/listings.md#figures). A burst across a whole region [passed the bound](check-of-0.8.0.md#summary-of-the-runs). | met for one tenant |
-| 1,000 sites | a site's cost within 25% of its cost at 300 | [The listing's cost for each site is about flat](../../docs/reference/listings.md#figures), simulated, but its age is past 1.5 s at p99. No real fleet of that size was run. | not shown |
+| One tenant's burst | listings never past 5 s | [Others' rows stay at 1.1 s](../../journal/design/earlier-figures.md#listings-in-simulation). A burst across a whole region [passed the bound](check-of-0.8.0.md#summary-of-the-runs). | met for one tenant |
+| 1,000 sites | a site's cost within 25% of its cost at 300 | [The listing's cost for each site is about flat](../../journal/design/earlier-figures.md#listings-in-simulation), simulated, but its age is past 1.5 s at p99. No real fleet of that size was run. | not shown |
 | One site beside Kubernetes, Nomad and Nova | five times the best | Not run for 0.4.0. | not shown |
 | An idle site; 5% of sites cut at the peak | | Not timed for 0.4.0. | not shown |

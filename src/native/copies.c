@@ -14,7 +14,15 @@ typedef struct Entry {
     struct Entry *chain;
     PyObject *row;
     /* A grave has the highest revision that had been buried with it, and Grave's `basis`. */
-    union { struct { Share *share; long long doomed_at; }; struct { long long highest, basis; }; };
+    union {
+        struct {
+            Share *share;
+            long long doomed_at;
+        };
+        struct {
+            long long highest, basis;
+        };
+    };
     uint32_t hash;
     State state;
 } Entry;
@@ -29,11 +37,13 @@ typedef struct {
     Link living, graves;
     PyObject *shares;
 } Copy;
-/* `dates` has each held copy's `as_of` by its number, and else NAN. */
+typedef struct { double by; long long then_by; Link *link; } Ranked;
+/* `dates` has each held copy's `as_of` by its number, and else NAN. `old` has as much room. */
 typedef struct {
     PyObject base, *blanks, *copies, *shelves, *graves, *watched;
-    long long grave_bytes, changes, sites;
+    long long grave_bytes, changes, sites, old_count;
     double *dates;
+    Ranked *old;
 } Table;
 
 static PyTypeObject *share_type, *copy_type;
@@ -48,12 +58,15 @@ static uint32_t hash_of(const char *id) {
     return (uint64_t)(product ^ product >> 64) * 0x9E3779B97F4A7C15 >> 32;
 }
 
-static Entry **bucket_of(Copy *copy, uint32_t hash) { return copy->buckets + (hash & (copy->bucket_count - 1)); }
+static Entry **bucket_of(Copy *copy, uint32_t hash) {
+    return copy->buckets + (hash & (copy->bucket_count - 1));
+}
 
 static Entry *find(Copy *copy, const char *id) {
     uint32_t hash = hash_of(id);
     Entry *entry = *bucket_of(copy, hash);
-    while (entry && (entry->hash != hash || memcmp(bytes_in(entry->row).data, id, ID_BYTES))) entry = entry->chain;
+    while (entry && (entry->hash != hash || memcmp(bytes_in(entry->row).data, id, ID_BYTES)))
+        entry = entry->chain;
     return entry;
 }
 
@@ -66,7 +79,9 @@ static void link_last(Link *list, Link *link) {
     link->previous->next = link, list->previous = link;
 }
 
-static void unlink_from_list(Link *link) { link->previous->next = link->next, link->next->previous = link->previous; }
+static void unlink_from_list(Link *link) {
+    link->previous->next = link->next, link->next->previous = link->previous;
+}
 static long long revision_at(Link *link) { return revision_of(bytes_in(((Entry *)link)->row)); }
 
 static Entry *add_entry(Copy *copy, Bytes row, State state) {
@@ -103,23 +118,25 @@ static PyObject *project_of(Bytes row) {
 /* A borrowed reference to what the dictionary has, or to a new one that it is given. */
 static void *item_of(PyObject *items, PyObject *key, PyTypeObject *type) {
     PyObject *item = PyDict_GetItemWithError(items, key);
-    if (item || PyErr_Occurred()) return !item || item->ob_type == type ? item : wrong_type("a table was misused");
+    if (item || PyErr_Occurred())
+        return !item || item->ob_type == type ? item : wrong_type("a table was misused");
     if (!(item = PyType_GenericAlloc(type, 0))) return NULL;
     bool is_set = PyDict_SetItem(items, key, item) == 0;
     return Py_DecRef(item), is_set ? item : NULL;
 }
 
 /* Puts `new` on a shelf, or else takes `old` off. With no `shelf`, it is that of the project's graves. */
-static bool shelve(Table *table, Shelf *shelf, PyObject *project, PyObject *old, PyObject *new, double rank) {
+static bool shelve(Table *table, Shelf *shelf, PyObject *project, PyObject *old, PyObject *new,
+                   double rank) {
     PyObject *shelves = shelf ? table->shelves : table->graves;
     if (!shelf && !(shelf = item_of(shelves, project, shelf_type))) return false;
     if (!shelf_set(shelf, bytes_in(new ? new : old).data, NULL, new, rank)) return false;
     if (!shelf->count && PyDict_DelItem(shelves, project)) return false;
-    if (!PyObject_Size(table->watched) ||
-        !(PySequence_Contains(table->watched, project) || PySequence_Contains(table->watched, every_project)))
+    if (!PyObject_Size(table->watched) || !(PySequence_Contains(table->watched, project) ||
+                                            PySequence_Contains(table->watched, every_project)))
         return true;
-    PyObject *none = PyObject_CallMethodObjArgs(&table->base, tell_name, shelves, project, old ? old : Py_None,
-                                                new ? new : Py_None, NULL);
+    PyObject *none = PyObject_CallMethodObjArgs(&table->base, tell_name, shelves, project,
+                                                old ? old : Py_None, new ? new : Py_None, NULL);
     return Py_DecRef(none), none;
 }
 
@@ -138,7 +155,8 @@ static bool remove_entry(Table *table, Copy *copy, Entry *entry) {
     if (share) tally_living(copy, share, row, -1);
     if (entry->state == GRAVE) tally_grave(table, copy, row, -1);
     free_entry(copy, entry);
-    bool is_done = project && (!share || share->tally.count || PyDict_DelItem(copy->shares, project) == 0) &&
+    bool is_done = project &&
+                   (!share || share->tally.count || PyDict_DelItem(copy->shares, project) == 0) &&
                    shelve(table, share ? share->shelf : NULL, project, row.object, NULL, 0);
     Py_DecRef(row.object), Py_DecRef((PyObject *)share), Py_DecRef(project);
     return is_done;
@@ -158,7 +176,9 @@ static Share *share_for(Table *table, Copy *copy, Bytes row) {
 
 /* `rank` is a number, or makes one of a revision. */
 static bool read_rank(PyObject *rank, Bytes row, double *number) {
-    PyObject *made = rank->ob_type == &PyFloat_Type ? kept(rank) : PyObject_CallFunction(rank, "L", revision_of(row));
+    PyObject *made = rank->ob_type == &PyFloat_Type
+                         ? kept(rank)
+                         : PyObject_CallFunction(rank, "L", revision_of(row));
     *number = made ? PyFloat_AsDouble(made) : 0;
     return Py_DecRef(made), !PyErr_Occurred();
 }
@@ -174,14 +194,17 @@ static bool put_row(Table *table, Copy *copy, PyObject *object, PyObject *rankin
         Bytes was = bytes_in(entry->share->project), project = project_in(row);
         if (compare_bytes(&was, &project) == 0) share = entry->share, old = kept(entry->row);
     }
-    if (!share && ((entry && !remove_entry(table, copy, entry)) || !(share = share_for(table, copy, row)))) return false;
+    if (!share &&
+        ((entry && !remove_entry(table, copy, entry)) || !(share = share_for(table, copy, row))))
+        return false;
     bool is_newcomer = !share->tally.count;
     Entry *added = add_entry(copy, row, LIVING);
     if (!added) return Py_DecRef(old), false;
     added->share = (Share *)kept(&share->base), tally_living(copy, share, row, 1);
     if (old) tally_living(copy, share, bytes_in(old), -1), free_entry(copy, entry);
     long long revision = revision_of(row);
-    bool is_early = added->link.previous != &copy->living && revision_at(added->link.previous) > revision;
+    bool is_early =
+        added->link.previous != &copy->living && revision_at(added->link.previous) > revision;
     if (is_early && (copy->sorted_to < 0 || revision < copy->sorted_to)) copy->sorted_to = revision;
     PyObject *project = kept(share->project);
     if (shelve(table, share->shelf, project, old, object, rank) && is_newcomer)
@@ -196,15 +219,21 @@ static bool bury(Table *table, Copy *copy, PyObject *grave, PyObject *ranking) {
     long long revision, at_ms;
     Bytes id, row;
     double rank;
-    if (!PyArg_ParseTuple(grave, "OLLS", &id_object, &revision, &at_ms, &given) || !read_id(id_object, &id)) return false;
+    if (!PyArg_ParseTuple(grave, "OLLS", &id_object, &revision, &at_ms, &given) ||
+        !read_id(id_object, &id))
+        return false;
     Entry *entry = find(copy, id.data);
     bool is_living = entry && entry->state == LIVING, has_row = PyObject_IsTrue(given);
-    if (is_living ? entry->doomed_at != table->changes : !has_row || (entry && entry->state == GRAVE)) return true;
+    if (is_living ? entry->doomed_at != table->changes : !has_row || (entry && entry->state == GRAVE))
+        return true;
     long long basis = is_living ? revision_at(&entry->link) : revision;
-    PyObject *made = is_living ? remains_of(bytes_in(entry->row), table->blanks, revision, at_ms) : kept(given);
-    if (made && has_row && !PyObject_RichCompareBool(made, given, Py_EQ)) Py_DecRef(made), made = kept(given), basis = revision;
+    PyObject *made =
+        is_living ? remains_of(bytes_in(entry->row), table->blanks, revision, at_ms) : kept(given);
+    if (made && has_row && !PyObject_RichCompareBool(made, given, Py_EQ))
+        Py_DecRef(made), made = kept(given), basis = revision;
     bool is_done = made && read_row(made, &row) && read_rank(ranking, row, &rank) &&
-                   (!(entry = find(copy, row.data)) || remove_entry(table, copy, entry)) && (entry = add_entry(copy, row, GRAVE));
+                   (!(entry = find(copy, row.data)) || remove_entry(table, copy, entry)) &&
+                   (entry = add_entry(copy, row, GRAVE));
     if (is_done) {
         if (revision > copy->last_buried) copy->last_buried = revision;
         entry->highest = copy->last_buried, entry->basis = basis, tally_grave(table, copy, row, 1);
@@ -222,20 +251,24 @@ static Entry *living_at(Copy *copy, PyObject *ids, Py_ssize_t at) {
     return entry && entry->state == LIVING ? entry : NULL;
 }
 
-#define EACH(at, tuple) for (Py_ssize_t at = 0, count = PyTuple_Size(tuple); at < count && !PyErr_Occurred(); at++)
+#define EACH(at, tuple)                                                                                \
+    for (Py_ssize_t at = 0, count = PyTuple_Size(tuple); at < count && !PyErr_Occurred(); at++)
 
 static PyObject *change(Table *table, PyObject *arguments) {
     Copy *copy;
     Entry *entry;
     PyObject *rows, *gone, *graves, *ranking;
-    if (!PyArg_ParseTuple(arguments, "O!O!O!O!O", copy_type, &copy, &PyTuple_Type, &rows, &PyTuple_Type, &gone,
-                          &PyTuple_Type, &graves, &ranking))
+    if (!PyArg_ParseTuple(arguments, "O!O!O!O!O", copy_type, &copy, &PyTuple_Type, &rows, &PyTuple_Type,
+                          &gone, &PyTuple_Type, &graves, &ranking))
         return NULL;
     table->changes++;
-    EACH(at, gone) if ((entry = living_at(copy, gone, at))) entry->doomed_at = table->changes;
+    EACH(at, gone)
+        if ((entry = living_at(copy, gone, at))) entry->doomed_at = table->changes;
     EACH(at, rows) put_row(table, copy, PyTuple_GetItem(rows, at), ranking);
     EACH(at, graves) bury(table, copy, PyTuple_GetItem(graves, at), ranking);
-    EACH(at, gone) if ((entry = living_at(copy, gone, at)) && entry->doomed_at == table->changes) remove_entry(table, copy, entry);
+    EACH(at, gone)
+        if ((entry = living_at(copy, gone, at)) && entry->doomed_at == table->changes)
+            remove_entry(table, copy, entry);
     return PyErr_Occurred() ? NULL : kept(Py_None);
 }
 
@@ -245,9 +278,12 @@ static PyObject *digest_after(Copy *copy, PyObject *arguments) {
     Bytes row;
     if (!PyArg_ParseTuple(arguments, "O!O!", &PyTuple_Type, &rows, &PyTuple_Type, &gone)) return NULL;
     uint64_t digest = copy->tally.digest;
-    EACH(at, rows) if (read_row(PyTuple_GetItem(rows, at), &row)) digest ^= tag_of(row);
-    EACH(at, rows) if ((entry = living_at(copy, rows, at))) digest ^= tag_of(bytes_in(entry->row));
-    EACH(at, gone) if ((entry = living_at(copy, gone, at))) digest ^= tag_of(bytes_in(entry->row));
+    EACH(at, rows)
+        if (read_row(PyTuple_GetItem(rows, at), &row)) digest ^= tag_of(row);
+    EACH(at, rows)
+        if ((entry = living_at(copy, rows, at))) digest ^= tag_of(bytes_in(entry->row));
+    EACH(at, gone)
+        if ((entry = living_at(copy, gone, at))) digest ^= tag_of(bytes_in(entry->row));
     return PyErr_Occurred() ? NULL : PyLong_FromUnsignedLongLong(digest);
 }
 
@@ -259,18 +295,18 @@ static PyObject *get(Copy *copy, PyObject *const *given, Py_ssize_t count) {
     return kept(entry && entry->state <= last ? entry->row : Py_None);
 }
 
-typedef struct { double by; long long then_by; Link *link; } Ranked;
-
 static int by_rank(const void *one, const void *other) {
     const Ranked *a = one, *b = other;
-    return a->by != b->by ? (a->by > b->by) - (a->by < b->by) : (a->then_by > b->then_by) - (a->then_by < b->then_by);
+    return a->by != b->by ? (a->by > b->by) - (a->by < b->by)
+                          : (a->then_by > b->then_by) - (a->then_by < b->then_by);
 }
 
 static bool sort_tail(Copy *copy) {
     Ranked *tail = malloc((copy->tally.count + 1) * sizeof *tail);
     if (!tail) return PyErr_NoMemory(), false;
     Py_ssize_t count = 0;
-    for (Link *last; (last = copy->living.previous) != &copy->living && revision_at(last) >= copy->sorted_to;)
+    for (Link *last;
+         (last = copy->living.previous) != &copy->living && revision_at(last) >= copy->sorted_to;)
         tail[count++] = (Ranked){0, revision_at(last), last}, unlink_from_list(last);
     qsort(tail, count, sizeof *tail, by_rank);
     for (Py_ssize_t at = 0; at < count; at++) link_last(&copy->living, tail[at].link);
@@ -288,8 +324,11 @@ static PyObject *rows_after(Copy *copy, PyObject *number) {
     if (PyErr_Occurred() || (copy->sorted_to >= 0 && !sort_tail(copy))) return NULL;
     PyObject *rows = PyList_New(0);
     Link *first = &copy->living;
-    while (floor >= 0 && first->previous != &copy->living && revision_at(first->previous) > floor) first = first->previous;
-    for (Link *at = floor < 0 ? first->next : first; at != &copy->living && add_to(&rows, kept(((Entry *)at)->row));) at = at->next;
+    while (floor >= 0 && first->previous != &copy->living && revision_at(first->previous) > floor)
+        first = first->previous;
+    for (Link *at = floor < 0 ? first->next : first;
+         at != &copy->living && add_to(&rows, kept(((Entry *)at)->row));)
+        at = at->next;
     return rows;
 }
 
@@ -317,9 +356,13 @@ static PyObject *release_graves(Table *table, PyObject *arguments) {
     long long up_to, but;
     if (!PyArg_ParseTuple(arguments, "O!LL", copy_type, &copy, &up_to, &but)) return NULL;
     PyObject *released = PyList_New(0);
-    for (Entry *first; copy->grave_count && copy->grave_count > but && (first = (Entry *)copy->graves.next)->highest <= up_to;) {
-        unlink_from_list(&first->link), first->state = RELIC, tally_grave(table, copy, bytes_in(first->row), -1);
-        if (!add_to(&released, Py_BuildValue("OLL", first->row, revision_at(&first->link), first->highest))) break;
+    for (Entry *first; copy->grave_count && copy->grave_count > but &&
+                       (first = (Entry *)copy->graves.next)->highest <= up_to;) {
+        unlink_from_list(&first->link), first->state = RELIC,
+                                        tally_grave(table, copy, bytes_in(first->row), -1);
+        if (!add_to(&released,
+                    Py_BuildValue("OLL", first->row, revision_at(&first->link), first->highest)))
+            break;
     }
     return released;
 }
@@ -329,7 +372,9 @@ static PyObject *unbury(Table *table, PyObject *arguments) {
     Copy *copy;
     PyObject *object = NULL;
     Bytes row;
-    if (!PyArg_ParseTuple(arguments, "O!|O", copy_type, &copy, &object) || (object && !read_id(object, &row))) return NULL;
+    if (!PyArg_ParseTuple(arguments, "O!|O", copy_type, &copy, &object) ||
+        (object && !read_id(object, &row)))
+        return NULL;
     Entry *entry = object ? find(copy, row.data) : NULL;
     bool is_found = entry && entry->state != LIVING && entry->row == object;
     if (is_found && !remove_entry(table, copy, entry)) return NULL;
@@ -349,8 +394,10 @@ static PyObject *set_date(Table *table, PyObject *const *given, Py_ssize_t count
     if (PyErr_Occurred()) return NULL;
     if (copy->number >= table->sites) {
         double *dates = realloc(table->dates, (copy->number + 1) * sizeof *dates);
-        if (!dates) return PyErr_NoMemory();
-        for (table->dates = dates; table->sites <= copy->number;) dates[table->sites++] = NAN;
+        if (dates) table->dates = dates;
+        Ranked *old = dates ? realloc(table->old, (copy->number + 1) * sizeof *old) : NULL;
+        if (!old) return PyErr_NoMemory();
+        for (table->old = old; table->sites <= copy->number;) dates[table->sites++] = NAN;
     }
     table->dates[copy->number] = as_of;
     if (!isnan(as_of)) copy->as_of = as_of;
@@ -360,33 +407,44 @@ static PyObject *set_date(Table *table, PyObject *const *given, Py_ssize_t count
 static PyObject *date_same(Table *table, PyObject *arguments) {
     PyObject *sites, *revisions, *digests;
     double as_of;
-    if (!PyArg_ParseTuple(arguments, "O!O!O!d", &PyTuple_Type, &sites, &PyTuple_Type, &revisions, &PyTuple_Type, &digests, &as_of) ||
+    if (!PyArg_ParseTuple(arguments, "O!O!O!d", &PyTuple_Type, &sites, &PyTuple_Type, &revisions,
+                          &PyTuple_Type, &digests, &as_of) ||
         !has_arguments(PyTuple_Size(sites), PyTuple_Size(revisions), PyTuple_Size(digests)) ||
         !has_arguments(PyTuple_Size(sites), PyTuple_Size(digests), PyTuple_Size(revisions)))
         return NULL;
     PyObject *others = PyList_New(0);
     EACH(at, sites) {
         Copy *copy = (Copy *)PyDict_GetItemWithError(table->copies, PyTuple_GetItem(sites, at));
-        bool is_same = copy && PyType_IsSubtype(copy->base.ob_type, copy_type) && copy->number < table->sites &&
-                       (uint64_t)copy->revision == PyLong_AsUnsignedLongLongMask(PyTuple_GetItem(revisions, at)) &&
-                       copy->tally.digest == PyLong_AsUnsignedLongLongMask(PyTuple_GetItem(digests, at));
+        bool is_same =
+            copy && PyType_IsSubtype(copy->base.ob_type, copy_type) && copy->number < table->sites &&
+            (uint64_t)copy->revision == PyLong_AsUnsignedLongLongMask(PyTuple_GetItem(revisions, at)) &&
+            copy->tally.digest == PyLong_AsUnsignedLongLongMask(PyTuple_GetItem(digests, at));
         if (!is_same) add_to(&others, PyLong_FromLongLong(at));
         else if (as_of > copy->as_of) table->dates[copy->number] = copy->as_of = as_of;
     }
     return PyErr_Occurred() ? Py_DecRef(others), NULL : others;
 }
 
+/* Every page asks while some sites are cut, so it sorts them only if their last order has ended. */
 static PyObject *older_than(Table *table, PyObject *number) {
-    double time = PyFloat_AsDouble(number);
-    Ranked *old = PyErr_Occurred() ? NULL : malloc((table->sites + 1) * sizeof *old);
-    if (!old) return PyErr_Occurred() ? NULL : PyErr_NoMemory();
-    Py_ssize_t count = 0;
-    for (long long site = 0; site < table->sites; site++)
-        if (table->dates[site] < time) old[count++] = (Ranked){table->dates[site], site, NULL};
-    qsort(old, count, sizeof *old, by_rank);
-    PyObject *sites = PyList_New(0);
-    for (Py_ssize_t at = 0; at < count && add_to(&sites, PyLong_FromLongLong(old[at].then_by));) at++;
-    return free(old), sites;
+    double time = PyFloat_AsDouble(number), *dates = table->dates;
+    Ranked *old = table->old;
+    Py_ssize_t count = 0, same = 0;
+    for (long long site = 0; site < table->sites; site++) count += dates[site] < time;
+    while (same < table->old_count && old[same].by < time && old[same].by == dates[old[same].then_by])
+        same++;
+    if (same < count) {
+        for (long long site = table->old_count = 0; site < table->sites; site++)
+            if (dates[site] < time) old[table->old_count++] = (Ranked){dates[site], site, NULL};
+        qsort(old, count, sizeof *old, by_rank);
+    }
+    PyObject *found = PyErr_Occurred() ? NULL : PyDict_New();
+    for (Py_ssize_t at = 0; found && at < count; at++) {
+        PyObject *site = PyLong_FromLongLong(old[at].then_by), *date = PyFloat_FromDouble(old[at].by);
+        if (!site || !date || PyDict_SetItem(found, site, date)) Py_DecRef(found), found = NULL;
+        Py_DecRef(site), Py_DecRef(date);
+    }
+    return found;
 }
 
 static PyObject *oldest_since(Table *table, PyObject *arguments) {
@@ -394,7 +452,8 @@ static PyObject *oldest_since(Table *table, PyObject *arguments) {
     long long but = -1;
     if (!PyArg_ParseTuple(arguments, "d|L", &time, &but)) return NULL;
     for (long long site = 0; site < table->sites; site++)
-        if (table->dates[site] < oldest && table->dates[site] >= time && site != but) oldest = table->dates[site];
+        if (table->dates[site] < oldest && table->dates[site] >= time && site != but)
+            oldest = table->dates[site];
     return PyFloat_FromDouble(oldest);
 }
 
@@ -402,11 +461,13 @@ static PyObject *copy_new(PyTypeObject *type, PyObject *arguments, PyObject *key
     long long number;
     PyObject *others;
     if (!PyArg_ParseTuple(arguments, "L|O", &number, &others)) return NULL;
-    if (number < 0 || number >= SITES) return PyErr_Format(PyExc_ValueError, "no site has the number %lld", number);
+    if (number < 0 || number >= SITES)
+        return PyErr_Format(PyExc_ValueError, "no site has the number %lld", number);
     Copy *copy = (Copy *)PyType_GenericAlloc(type, 0);
     if (!copy) return NULL;
     copy->number = number, copy->sorted_to = -1, copy->as_of = copy->changed_at = -INFINITY;
-    copy->living = (Link){&copy->living, &copy->living}, copy->graves = (Link){&copy->graves, &copy->graves};
+    copy->living = (Link){&copy->living, &copy->living},
+    copy->graves = (Link){&copy->graves, &copy->graves};
     if ((copy->buckets = calloc(8, sizeof(Entry *)))) copy->bucket_count = 8;
     if (copy->buckets && (copy->shares = PyDict_New())) return &copy->base;
     return Py_DecRef(&copy->base), PyErr_NoMemory();
@@ -425,13 +486,14 @@ static void share_free(Share *share) {
 static void table_free(Table *table) {
     PyObject *held[] = {table->blanks, table->copies, table->shelves, table->graves, table->watched};
     for (size_t at = 0; at < sizeof held / sizeof *held; at++) Py_DecRef(held[at]);
-    free(table->dates), free_object(&table->base);
+    free(table->dates), free(table->old), free_object(&table->base);
 }
 
 static PyObject *table_new(PyTypeObject *type, PyObject *arguments, PyObject *keywords) {
     Table *table = (Table *)PyType_GenericAlloc(type, 0);
-    if (table && (table->blanks = PyObject_GetAttrString((PyObject *)type, "blanks")) && PyTuple_Size(table->blanks) >= 0 &&
-        (table->copies = PyDict_New()) && (table->shelves = PyDict_New()) && (table->graves = PyDict_New()) &&
+    if (table && (table->blanks = PyObject_GetAttrString((PyObject *)type, "blanks")) &&
+        PyTuple_Size(table->blanks) >= 0 && (table->copies = PyDict_New()) &&
+        (table->shelves = PyDict_New()) && (table->graves = PyDict_New()) &&
         (table->watched = PyDict_New()))
         return &table->base;
     return Py_DecRef((PyObject *)table), NULL;
@@ -441,34 +503,53 @@ static PyObject *table_new(PyTypeObject *type, PyObject *arguments, PyObject *ke
 
 bool add_copies(PyObject *module) {
     static PyMemberDef of_share[] = {TALLY_MEMBERS(Share), {0}};
-    static PyMemberDef of_copy[] = {
-        TALLY_MEMBERS(Copy), MEMBER("number", T_LONGLONG, Copy, number), MEMBER("shares", T_OBJECT_EX, Copy, shares),
-        MEMBER("grave_count", T_LONGLONG, Copy, grave_count), WRITABLE(revision, T_LONGLONG),
-        WRITABLE(last_buried, T_LONGLONG), WRITABLE(as_of, T_DOUBLE), WRITABLE(changed_at, T_DOUBLE), {0}};
-    static PyMemberDef of_table[] = {
-        MEMBER("copies", T_OBJECT_EX, Table, copies), MEMBER("shelves", T_OBJECT_EX, Table, shelves),
-        MEMBER("graves", T_OBJECT_EX, Table, graves), MEMBER("watched", T_OBJECT_EX, Table, watched),
-        MEMBER("grave_bytes", T_LONGLONG, Table, grave_bytes), {0}};
+    static PyMemberDef of_copy[] = {TALLY_MEMBERS(Copy),
+                                    MEMBER("number", T_LONGLONG, Copy, number),
+                                    MEMBER("shares", T_OBJECT_EX, Copy, shares),
+                                    MEMBER("grave_count", T_LONGLONG, Copy, grave_count),
+                                    WRITABLE(revision, T_LONGLONG),
+                                    WRITABLE(last_buried, T_LONGLONG),
+                                    WRITABLE(as_of, T_DOUBLE),
+                                    WRITABLE(changed_at, T_DOUBLE),
+                                    {0}};
+    static PyMemberDef of_table[] = {MEMBER("copies", T_OBJECT_EX, Table, copies),
+                                     MEMBER("shelves", T_OBJECT_EX, Table, shelves),
+                                     MEMBER("graves", T_OBJECT_EX, Table, graves),
+                                     MEMBER("watched", T_OBJECT_EX, Table, watched),
+                                     MEMBER("grave_bytes", T_LONGLONG, Table, grave_bytes),
+                                     {0}};
     static PyGetSetDef getters[] = {{"first_buried", (void *)first_buried}, {0}};
-    static PyMethodDef copy_methods[] = {
-        METHOD("get", get, METH_FASTCALL), METHOD("digest_after", digest_after, METH_VARARGS),
-        METHOD("rows_after", rows_after, METH_O), METHOD("graves_after", graves_after, METH_O), {0}};
-    static PyMethodDef table_methods[] = {
-        METHOD("_change", change, METH_VARARGS), METHOD("_release_graves", release_graves, METH_VARARGS),
-        METHOD("_unbury", unbury, METH_VARARGS), METHOD("_set_date", set_date, METH_FASTCALL),
-        METHOD("_date_same", date_same, METH_VARARGS), METHOD("older_than", older_than, METH_O),
-        METHOD("oldest_since", oldest_since, METH_VARARGS), {0}};
+    static PyMethodDef copy_methods[] = {METHOD("get", get, METH_FASTCALL),
+                                         METHOD("digest_after", digest_after, METH_VARARGS),
+                                         METHOD("rows_after", rows_after, METH_O),
+                                         METHOD("graves_after", graves_after, METH_O),
+                                         {0}};
+    static PyMethodDef table_methods[] = {METHOD("_change", change, METH_VARARGS),
+                                          METHOD("_release_graves", release_graves, METH_VARARGS),
+                                          METHOD("_unbury", unbury, METH_VARARGS),
+                                          METHOD("_set_date", set_date, METH_FASTCALL),
+                                          METHOD("_date_same", date_same, METH_VARARGS),
+                                          METHOD("older_than", older_than, METH_O),
+                                          METHOD("oldest_since", oldest_since, METH_VARARGS),
+                                          {0}};
     PyType_Slot share_slots[] = {{Py_tp_dealloc, share_free}, {Py_tp_members, of_share}, {0}};
-    PyType_Slot copy_slots[] = {{Py_tp_new, copy_new}, {Py_tp_dealloc, copy_free}, {Py_tp_members, of_copy},
-                                {Py_tp_getset, getters}, {Py_tp_methods, copy_methods}, {0}};
-    PyType_Slot table_slots[] = {
-        {Py_tp_new, table_new}, {Py_tp_dealloc, table_free}, {Py_tp_members, of_table}, {Py_tp_methods, table_methods}, {0}};
-    PyType_Spec share = {"skerry.native.Share", sizeof(Share), 0, Py_TPFLAGS_DISALLOW_INSTANTIATION, share_slots};
+    PyType_Slot copy_slots[] = {{Py_tp_new, copy_new},         {Py_tp_dealloc, copy_free},
+                                {Py_tp_members, of_copy},      {Py_tp_getset, getters},
+                                {Py_tp_methods, copy_methods}, {0}};
+    PyType_Slot table_slots[] = {{Py_tp_new, table_new},
+                                 {Py_tp_dealloc, table_free},
+                                 {Py_tp_members, of_table},
+                                 {Py_tp_methods, table_methods},
+                                 {0}};
+    PyType_Spec share = {"skerry.native.Share", sizeof(Share), 0, Py_TPFLAGS_DISALLOW_INSTANTIATION,
+                         share_slots};
     PyType_Spec copy = {"skerry.native.SiteRows", sizeof(Copy), 0, Py_TPFLAGS_BASETYPE, copy_slots};
     PyType_Spec table = {"skerry.native.RowTable", sizeof(Table), 0, Py_TPFLAGS_BASETYPE, table_slots};
-    if (!((every_project = PyBytes_FromStringAndSize("", 0)) && (tell_name = PyUnicode_InternFromString("_tell")) &&
+    if (!((every_project = PyBytes_FromStringAndSize("", 0)) &&
+          (tell_name = PyUnicode_InternFromString("_tell")) &&
           (welcome_name = PyUnicode_InternFromString("_welcome"))))
         return false;
     seed = PyObject_Hash(tell_name);
-    return (share_type = add_type(module, &share)) && (copy_type = add_type(module, &copy)) && add_type(module, &table);
+    return (share_type = add_type(module, &share)) && (copy_type = add_type(module, &copy)) &&
+           add_type(module, &table);
 }

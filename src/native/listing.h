@@ -36,7 +36,7 @@ typedef struct Block Block;
 typedef struct { PyObject base; Tally tally; Block **blocks; Py_ssize_t count; } Shelf;
 extern PyTypeObject *shelf_type;
 
-#define TALLY_MEMBERS(type)                                                                      \
+#define TALLY_MEMBERS(type)                                                                            \
     MEMBER("count", T_LONGLONG, type, tally.count), MEMBER("digest", T_ULONGLONG, type, tally.digest), \
         MEMBER("size_bytes", T_LONGLONG, type, tally.size_bytes)
 

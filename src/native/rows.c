@@ -42,7 +42,9 @@ static bool read_value(Cursor *cursor, Value *value) {
     return true;
 }
 
-static bool is_text(Value value) { return value.kind >> 5 == 5 || (value.kind >= 0xd9 && value.kind <= 0xdb); }
+static bool is_text(Value value) {
+    return value.kind >> 5 == 5 || (value.kind >= 0xd9 && value.kind <= 0xdb);
+}
 static bool is_natural(Value value) { return value.kind < 0x80 || value.kind >> 2 == 0xcc >> 2; }
 
 /* A stamp before 1970 is taken as 0, which is later. */
@@ -93,6 +95,10 @@ static char *write_number(char *to, uint64_t number, int size) {
     return to + size;
 }
 
+static char *write_bytes(char *to, const char *start, const char *end) {
+    return (char *)memcpy(to, start, end - start) + (end - start);
+}
+
 static char *write_text(char *to, Value text, char end) {
     memcpy(to, text.data, text.size);
     to[text.size] = end;
@@ -103,7 +109,9 @@ static bool write_id(char *to, Value text) {
     int digits = 0;
     for (const char *at = text.data; at < text.data + text.size; at++) {
         if (*at == '-') continue;
-        int digit = *at >= 'a' && *at <= 'f' ? *at - 'a' + 10 : *at >= '0' && *at <= '9' ? *at - '0' : -1;
+        int digit = *at >= 'a' && *at <= 'f'   ? *at - 'a' + 10
+                    : *at >= '0' && *at <= '9' ? *at - '0'
+                                               : -1;
         if (digit < 0 || digits == 2 * ID_BYTES) return malformed();
         to[digits / 2] = digits % 2 ? to[digits / 2] | digit : digit << 4;
         digits++;
@@ -132,7 +140,8 @@ static PyObject *framed_row(PyObject *module, PyObject *object) {
         return malformed(), NULL;
     PyObject *row = PyBytes_FromStringAndSize(NULL, offset + body.size);
     char *to = row ? bytes_in(row).data : NULL;
-    if (!to || !write_id(to, fields[ID]) || !write_tag(to + TAG_AT, object)) return Py_DecRef(row), NULL;
+    if (!to || !write_id(to, fields[ID]) || !write_tag(to + TAG_AT, object))
+        return Py_DecRef(row), NULL;
     to = write_number(write_number(to + REVISION_AT, number_in(fields[REVISION]), 8), offset, 2);
     to = write_text(write_text(to, fields[PROJECT], LABEL_MARK), fields[STATUS], '\n');
     memcpy(write_text(to, fields[NAME], '\n'), body.data, body.size);
@@ -155,7 +164,7 @@ PyObject *remains_of(Bytes row, PyObject *blanks, long long revision, long long 
     /* No blank is longer than a number. */
     char *start = malloc(row.size + (known + HEAD_FIELDS) * LONGEST_NUMBER), *to = start;
     if (!start) return PyErr_NoMemory();
-    memcpy(to, record.start, body.at - record.start), to += body.at - record.start;
+    to = write_bytes(to, record.start, body.at);
     for (Py_ssize_t at = 0; (uint64_t)at < record.items; at++) {
         if (!read_value(&body, &field)) return free(start), malformed(), NULL;
         Bytes given = {NULL, (char *)field.start, body.at - field.start};
@@ -163,7 +172,7 @@ PyObject *remains_of(Bytes row, PyObject *blanks, long long revision, long long 
         if (blank != Py_None && (!read_bytes(blank, &given) || given.size > LONGEST_NUMBER))
             return free(start), wrong_type("expected a short blank");
         if (at == REVISION || at == UPDATED_AT) to = pack_number(to, at == REVISION ? revision : at_ms);
-        else memcpy(to, given.data, given.size), to += given.size;
+        else to = write_bytes(to, given.data, given.data + given.size);
     }
     PyObject *made = PyBytes_FromStringAndSize(start, to - start);
     PyObject *remains = made ? framed_row(NULL, made) : NULL;
@@ -171,8 +180,29 @@ PyObject *remains_of(Bytes row, PyObject *blanks, long long revision, long long 
     return remains;
 }
 
+/* Takes a row, and up to 15 rising places as bytes. */
+static PyObject *picked_fields(PyObject *module, PyObject *const *given, Py_ssize_t count) {
+    Bytes row, places;
+    if (!has_arguments(count, 2, 2) || !read_row(given[0], &row) || !read_bytes(given[1], &places) ||
+        !has_arguments(places.size, 0, 15))
+        return NULL;
+    char *start = malloc(row.size), *to = start + 1;
+    if (!start) return PyErr_NoMemory();
+    Cursor body = body_in(row);
+    Value record, field;
+    read_head(&body, &record);
+    int found = 0;
+    for (uint64_t at = 0; at < record.items && found < places.size && read_value(&body, &field); at++)
+        if (at == (uint8_t)places.data[found]) to = write_bytes(to, field.start, body.at), found++;
+    *start = 0x90 | found;
+    PyObject *picked = PyBytes_FromStringAndSize(start, to - start);
+    return free(start), picked;
+}
+
 bool add_rows(PyObject *module) {
-    static PyMethodDef functions[] = {METHOD("framed_row", framed_row, METH_O), {0}};
+    static PyMethodDef functions[] = {METHOD("framed_row", framed_row, METH_O),
+                                      METHOD("picked_fields", picked_fields, METH_FASTCALL),
+                                      {0}};
     PyObject *hashlib = PyImport_ImportModule("hashlib"), *none = PyTuple_Pack(0);
     PyObject *blake2b = hashlib ? PyObject_GetAttrString(hashlib, "blake2b") : NULL;
     PyObject *size = blake2b && none ? Py_BuildValue("{si}", "digest_size", 8) : NULL;

@@ -11,9 +11,22 @@ typedef struct { char head[ID_BYTES]; PyObject *position; } Key;
 /* A poll needs only the last two, and so touches no row that it does not list. */
 typedef struct { Key key; PyObject *row; long long stamp; double rank; } Spot;
 /* It is never empty. No spot's `stamp` or `rank` passes its own. */
-struct Block { PyObject base; Py_ssize_t room, count; PyObject *known; long long stamp; double rank; Spot spots[]; };
+struct Block {
+    PyObject base;
+    Py_ssize_t room, count;
+    PyObject *known;
+    long long stamp;
+    double rank;
+    Spot spots[];
+};
 typedef struct { Py_ssize_t block, spot; } Place;
-typedef struct { int without_site; long long stamp; double rank; PyObject *owed; uint8_t is_owed[SITES / 8]; } Sieve;
+typedef struct {
+    int without_site;
+    long long stamp;
+    double rank;
+    PyObject *owed;
+    uint8_t is_owed[SITES / 8];
+} Sieve;
 
 PyTypeObject *shelf_type;
 static PyTypeObject *block_type;
@@ -44,7 +57,8 @@ static Place place_of(Block **blocks, Py_ssize_t count, Key *key) {
     }
     /* From its end at first, as most changes are of the newest servers. */
     Block *block = blocks[place.block];
-    for (Py_ssize_t high = block->count, middle = high - 1; place.spot < high; middle = (place.spot + high) / 2)
+    for (Py_ssize_t high = block->count, middle = high - 1; place.spot < high;
+         middle = (place.spot + high) / 2)
         if (compare(&block->spots[middle].key, key) < 0) place.spot = middle + 1;
         else high = middle;
     return place;
@@ -81,9 +95,11 @@ static void block_free(Block *block) {
 }
 
 /* Puts no, one or two new blocks in place of so many. False if one of them could not be made. */
-static bool splice(Shelf *shelf, Py_ssize_t at, Py_ssize_t old, Py_ssize_t count, Block *first, Block *second) {
+static bool splice(Shelf *shelf, Py_ssize_t at, Py_ssize_t old, Py_ssize_t count, Block *first,
+                   Block *second) {
     Block *made[] = {first, second}, **blocks = shelf->blocks;
-    if (count > old && (blocks = realloc(blocks, (shelf->count + 1) * sizeof *blocks))) shelf->blocks = blocks;
+    if (count > old && (blocks = realloc(blocks, (shelf->count + 1) * sizeof *blocks)))
+        shelf->blocks = blocks;
     if (!blocks || (count > 0 && !first) || (count > 1 && !second))
         return Py_DecRef((PyObject *)first), Py_DecRef((PyObject *)second), PyErr_NoMemory(), false;
     for (Py_ssize_t each = 0; each < old; each++) Py_DecRef(&blocks[at + each]->base);
@@ -116,11 +132,13 @@ bool shelf_set(Shelf *shelf, const char *id, PyObject *position, PyObject *row, 
     bool is_there = is_at(block, place.spot, &new.key), grows = row && !is_there;
     if (grows && block->count == BLOCK_ROWS) {
         Py_ssize_t half = BLOCK_ROWS / 2;
-        return splice(shelf, place.block, 1, 2, block_of(block->spots, half, 1), block_of(block->spots + half, half, 1)) &&
+        return splice(shelf, place.block, 1, 2, block_of(block->spots, half, 1),
+                      block_of(block->spots + half, half, 1)) &&
                shelf_set(shelf, id, position, row, rank);
     }
     if (block->base.ob_refcnt > 1 || block->count + grows > block->room) {
-        if (!splice(shelf, place.block, 1, 1, block_of(block->spots, block->count, grows), NULL)) return false;
+        if (!splice(shelf, place.block, 1, 1, block_of(block->spots, block->count, grows), NULL))
+            return false;
         block = shelf->blocks[place.block];
     }
     Py_DecRef(block->known), block->known = NULL;
@@ -132,7 +150,8 @@ bool shelf_set(Shelf *shelf, const char *id, PyObject *position, PyObject *row, 
     }
     if (row) return insert(block, place.spot, new), tally(&shelf->tally, bytes_in(row), 1), true;
     if (!block->count) return splice(shelf, place.block, 1, 0, NULL, NULL);
-    return block->count > BLOCK_ROWS / 2 || (join_if_sparse(shelf, place.block) && join_if_sparse(shelf, place.block - 1));
+    return block->count > BLOCK_ROWS / 2 ||
+           (join_if_sparse(shelf, place.block) && join_if_sparse(shelf, place.block - 1));
 }
 
 static PyObject *set(Shelf *shelf, PyObject *arguments) {
@@ -169,26 +188,31 @@ static PyObject *take_rows(PyObject *module, PyObject *arguments) {
     Py_ssize_t most;
     Sieve sieve = {0};
     Key key;
-    if (!PyArg_ParseTuple(arguments, "OOpniLdO!", &source, &after, &is_reverse, &most, &sieve.without_site,
-                          &sieve.stamp, &sieve.rank, &PyDict_Type, &owed) || (after != Py_None && !read_key(after, &key)))
+    if (!PyArg_ParseTuple(arguments, "OOpniLdO!", &source, &after, &is_reverse, &most,
+                          &sieve.without_site, &sieve.stamp, &sieve.rank, &PyDict_Type, &owed) ||
+        (after != Py_None && !read_key(after, &key)))
         return NULL;
-    if (source->ob_type != shelf_type && source->ob_type != block_type) return wrong_type("expected a shelf or a block");
+    if (source->ob_type != shelf_type && source->ob_type != block_type)
+        return wrong_type("expected a shelf or a block");
     for (Py_ssize_t at = 0; PyDict_Next(owed, &at, &site, NULL); sieve.owed = owed) {
         unsigned number = (unsigned)PyLong_AsLongLong(site) % SITES;
         sieve.is_owed[number / 8] |= 1 << number % 8;
     }
     PyObject *found = PyList_New(0);
     Block **blocks = source->ob_type == shelf_type ? ((Shelf *)source)->blocks : (Block **)&source;
-    Py_ssize_t count = source->ob_type == shelf_type ? ((Shelf *)source)->count : 1, step = is_reverse ? -1 : 1;
+    Py_ssize_t count = source->ob_type == shelf_type ? ((Shelf *)source)->count : 1,
+               step = is_reverse ? -1 : 1;
     Place first = {is_reverse ? count - 1 : 0, -1};
     if (count && after != Py_None) first = place_of(blocks, count, &key);
     for (Py_ssize_t at = first.block; found && most > 0 && at >= 0 && at < count; at += step) {
         Block *block = blocks[at];
         if (block->stamp < sieve.stamp && block->rank < sieve.rank && !sieve.owed) continue;
         Py_ssize_t spot = is_reverse ? block->count - 1 : 0;
-        if (at == first.block && first.spot >= 0) spot = first.spot + (is_reverse ? -1 : is_at(block, first.spot, &key));
+        if (at == first.block && first.spot >= 0)
+            spot = first.spot + (is_reverse ? -1 : is_at(block, first.spot, &key));
         for (; most > 0 && spot >= 0 && spot < block->count; spot += step)
-            if (passes(&sieve, block->spots + spot)) most -= !PyList_Append(found, block->spots[spot].row);
+            if (passes(&sieve, block->spots + spot))
+                most -= !PyList_Append(found, block->spots[spot].row);
     }
     return PyErr_Occurred() ? Py_DecRef(found), NULL : found;
 }
@@ -205,15 +229,21 @@ static void shelf_free(Shelf *shelf) {
 
 bool add_shelves(PyObject *module) {
     static PyMethodDef functions[] = {METHOD("take_rows", take_rows, METH_VARARGS), {0}};
-    static PyMethodDef methods[] = {METHOD("set", set, METH_VARARGS), METHOD("blocks", blocks, METH_NOARGS), {0}};
+    static PyMethodDef methods[] = {
+        METHOD("set", set, METH_VARARGS), METHOD("blocks", blocks, METH_NOARGS), {0}};
     static PyMemberDef members[] = {TALLY_MEMBERS(Shelf), {0}};
     static PyMemberDef of_block[] = {MEMBER("count", T_PYSSIZET, Block, count), {0}};
     static PyGetSetDef getters[] = {{"known", (void *)known}, {0}};
-    PyType_Slot shelf_slots[] = {{Py_tp_new, PyType_GenericNew}, {Py_tp_dealloc, shelf_free},
-                                 {Py_tp_methods, methods}, {Py_tp_members, members}, {0}};
-    PyType_Slot block_slots[] = {{Py_tp_dealloc, block_free}, {Py_tp_members, of_block}, {Py_tp_getset, getters}, {0}};
+    PyType_Slot shelf_slots[] = {{Py_tp_new, PyType_GenericNew},
+                                 {Py_tp_dealloc, shelf_free},
+                                 {Py_tp_methods, methods},
+                                 {Py_tp_members, members},
+                                 {0}};
+    PyType_Slot block_slots[] = {
+        {Py_tp_dealloc, block_free}, {Py_tp_members, of_block}, {Py_tp_getset, getters}, {0}};
     PyType_Spec shelf = {"skerry.native.Shelf", sizeof(Shelf), 0, 0, shelf_slots};
-    PyType_Spec block = {"skerry.native.Block", sizeof(Block), sizeof(Spot), Py_TPFLAGS_DISALLOW_INSTANTIATION, block_slots};
+    PyType_Spec block = {"skerry.native.Block", sizeof(Block), sizeof(Spot),
+                         Py_TPFLAGS_DISALLOW_INSTANTIATION, block_slots};
     return PyModule_AddFunctions(module, functions) == 0 && (shelf_type = add_type(module, &shelf)) &&
            (block_type = add_type(module, &block));
 }

@@ -183,6 +183,9 @@ class Syncer:
 def framed_row(body: bytes, /) -> bytes:
     """A server's MessagePack in the frame of `listing.rows`. ValueError if it is no server's."""
 
+def picked_fields(row: bytes, places: bytes, /) -> bytes:
+    """A MessagePack array of the server's fields at those places, as far as it has them."""
+
 def take_rows(
     source: Shelf | Block,
     after: bytes | None,
@@ -252,8 +255,8 @@ class RowTable:
     watched: Final[dict[bytes, None]]
     grave_bytes: Final[int]
 
-    def older_than(self, time: float, /) -> list[int]:
-        """The sites with an earlier date, oldest first."""
+    def older_than(self, time: float, /) -> dict[int, float]:
+        """The earlier dates by site, oldest first."""
     def oldest_since(self, time: float, but_site: int = ..., /) -> float:
         """The oldest date that is no earlier, or infinity."""
     def _set_date(self, copy: SiteRows, as_of: float, /) -> None:
@@ -276,7 +279,9 @@ class RowTable:
         rank: float | Callable[[int], float],
         /,
     ) -> None: ...
-    def _release_graves(self, copy: SiteRows, up_to: int, but: int, /) -> list[tuple[bytes, int, int]]:
+    def _release_graves(
+        self, copy: SiteRows, up_to: int, but: int, /
+    ) -> list[tuple[bytes, int, int]]:
         """Leaves them only on their shelves. Each has its revision and the highest by then."""
     def _unbury(self, copy: SiteRows, row: bytes = ..., /) -> bool:
         """Takes that very grave off its shelf, or with no row all of the site's."""

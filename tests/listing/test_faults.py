@@ -242,7 +242,9 @@ def test_site_can_feed_only_its_own_rows(fleet, make_server):
         digest, as_of = held.digest_after((row,), ()), real.as_of + 1
         forged = Update(number, 10**6, digest, as_of, (row,), forgotten=0)
         for collector in feed._leases:
-            node.call(feed._rpc.send, collector, PUSH, Push(feed.run, Codec().pack_updates([forged])))
+            node.call(
+                feed._rpc.send, collector, PUSH, Push(feed.run, Codec().pack_updates([forged]))
+            )
         fleet.world.run_for(0.4)
         assert listed(fleet, "site-001") == all_active_but(fleet)
     assert fleet["region-01/node-2"].runtime.counts["listing_pushes_dropped"] == 3

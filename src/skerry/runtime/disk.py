@@ -89,8 +89,8 @@ class DirectoryDisk:
         self._loop: asyncio.AbstractEventLoop | None = None
         self._open: dict[str, int] = {}
         _close_when_dropped(self, self._open.values())
-        # One at a time, so that any partial file that a replacement finds is a crash's leftover.
-        self._replacing = threading.Lock()
+        # One at a time, so that any partial file that the first one finds is a crash's leftover.
+        self._replacing, self._is_swept = threading.Lock(), False
 
     async def names(self) -> list[str]:
         return await asyncio.to_thread(os.listdir, self._path)
@@ -146,8 +146,9 @@ class DirectoryDisk:
             done.set_result(None)
 
     def _replace(self, name: str, chunks: Iterable[bytes]) -> None:
-        for leftover in self._path.glob(f"*{PARTIAL_SUFFIX}"):
+        for leftover in () if self._is_swept else self._path.glob(f"*{PARTIAL_SUFFIX}"):
             leftover.unlink()
+        self._is_swept = True
         partial = self._path / (name + PARTIAL_SUFFIX)
         try:
             with open(partial, "wb", opener=private_opener) as file:

@@ -309,9 +309,9 @@ class Collection:
 
     def _knows_better(self, lacking: Revisions) -> list[int]:
         """The sites that another node lacks, and should get from here."""
-        as_of, lags_at = self._index.as_of, self._clock.monotonic() - LAGGING_S
-        fresh = (site for site in lacking if as_of(site) > lags_at)
-        return [site for site in fresh if site not in self._index.partial]
+        index = self._index
+        old = index.older_than(self._clock.monotonic() - LAGGING_S)
+        return sorted((lacking.keys() - old.keys() - index.partial.keys()) & index.copies.keys())
 
     @property
     def _slack_s(self) -> float:

@@ -108,9 +108,15 @@ class Lateness:
 
     def lacking(self, age_s: float = BOUND_S) -> list[int]:
         """The sites of which it has no copy, and then those with an older one, oldest first."""
-        unheld = filter(self.served_sites.__contains__, self.unheld())
+        return list(self._dates_of_lacking(age_s))
+
+    def _dates_of_lacking(self, age_s: float) -> dict[int, float]:
         old = self._index.older_than(self._now() - age_s)
-        return [*unheld, *filter(self.served_sites.__contains__, old)]
+        if unheld := self.served_sites.intersection(self.unheld()):
+            old = dict.fromkeys(sorted(unheld), -math.inf) | old
+        if self.served_sites.issuperset(old):
+            return old
+        return {site: at for site, at in old.items() if site in self.served_sites}
 
     def unheld(self) -> list[int]:
         """The sites that this node has no copy of, even if they have yet to serve."""
@@ -122,12 +128,8 @@ class Lateness:
 
     def lagging_since(self, time: float, but_also: str) -> list[int]:
         """Those that have begun to lag since then, and that peer's site if it lags at all."""
-        as_of, site = self._index.as_of, self.site_of(but_also)
-        return [
-            number
-            for number in self.lacking(LAGGING_S)
-            if as_of(number) + LAGGING_S >= time or self.live_sites[number] == site
-        ]
+        site, lacking = self.site_of(but_also), self._dates_of_lacking(LAGGING_S).items()
+        return [n for n, at in lacking if at + LAGGING_S >= time or self.live_sites[n] == site]
 
     def awaited_from_peers(self) -> list[int]:
         """The unheld sites that a peer may hold, soon after this node's start."""
@@ -175,13 +177,14 @@ class Lateness:
 
     def doubted(self) -> list[int]:
         """The sites that have been silent since before this node was last away."""
-        as_of, back_at = self._index.as_of, max(self._started_at, self._back_at[BOUND_S])
+        back_at = max(self._started_at, self._back_at[BOUND_S])
         # Rows from a disk that are not known to be the last say so by their age.
         oldest = self._now() - UNKNOWN_AGE_S
+        old = self._dates_of_lacking(max(DOUBTED_S, self._now() - back_at - ROUND_S))
         return [
             site
-            for site in self.lacking(max(DOUBTED_S, self._now() - back_at - ROUND_S))
-            if oldest < as_of(site) < back_at > self.confirmed_at.get(site, -math.inf)
+            for site, as_of in old.items()
+            if oldest < as_of < back_at > self.confirmed_at.get(site, -math.inf)
         ]
 
     def sure_of(self, sites: list[int]) -> list[int]:
@@ -194,7 +197,9 @@ class Lateness:
     def settle_doubts(self, hears_most: bool) -> None:
         """An index that stands at a cut site has shown its later rows to no other site."""
         back_at = max(self._started_at, self._back_at[BOUND_S])
-        self._apart_at |= {self.live_sites[site]: self._now() for site in self.lacking()}
+        self._apart_at |= dict.fromkeys(
+            map(self.live_sites.__getitem__, self.lacking()), self._now()
+        )
         for site in self.doubted():
             revision, name = self._index.copies[site].revision, self.live_sites[site]
             level = {
@@ -230,7 +235,7 @@ class Lateness:
 
     def is_on_the_smaller_side(self) -> bool:
         """Of a split, whose other side an endpoint may also reach."""
-        silent = len(self.lacking(DOUBTED_S))
+        silent = len(self._dates_of_lacking(DOUBTED_S))
         return silent > 1 and 2 * silent >= len(self.served_sites) and self._lacks_a_peer()
 
     def note_subscriber(self, peer: str, lacks_own_site: bool) -> None:
@@ -262,8 +267,10 @@ class Lateness:
 
     def must_compare_since(self, age_s: float = LAGGING_S) -> float:
         """A comparison that was sent after this time covered every copy of that age."""
-        lagged = [self._index.as_of(n) + LAGGING_S for n in self.lacking(age_s)[-1:]]
-        return max(*lagged, self._started_at, self._back_at[BOUND_S]) if lagged else -math.inf
+        if not (old := self._dates_of_lacking(age_s)):
+            return -math.inf
+        lagged_at = next(reversed(old.values())) + LAGGING_S
+        return max(lagged_at, self._started_at, self._back_at[BOUND_S])
 
     def state(self, project: bytes | None, asking_site: str) -> State:
         """Of the rows of one project, or with None of those of any.

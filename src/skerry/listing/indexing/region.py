@@ -409,8 +409,9 @@ class RegionListing:
         copies, held, dates = self.index.copies, self.index.held, self.index
         revisions = {number: copies[number].revision for number in about if number in copies}
         lags_at = self._clock.monotonic() - LAGGING_S
-        lagging, others = {*dates.older_than(lags_at)}, dates.oldest_since(lags_at)
-        watermarks = {n: copies[n].as_of for n in (copies if dates_all else (*lagging, *revisions))}
+        watermarks, others = dates.older_than(lags_at), dates.oldest_since(lags_at)
+        lagging = set(watermarks)
+        watermarks |= dates.watermarks if dates_all else {n: copies[n].as_of for n in revisions}
         for number, copy in self.index.partial.items():
             late = copy.oldest() if project is None else copy.late.get(project, copy)
             watermarks[number] = late.as_of
@@ -454,5 +455,5 @@ def _date(sites: set[int], arrived_at: float, standing: _Standing) -> Ages:
     """With the ages of `sites` one by one, and of any that the asker may find past the bound."""
     watermarks, named = standing.watermarks, {*sites, *standing.revisions, *standing.lagging}
     oldest = arrived_at if standing.others == math.inf else standing.others
-    by_site = {n: at_most_ms(arrived_at - watermarks[n]) for n in sorted(named) if n in watermarks}
+    by_site = {n: at_most_ms(arrived_at - at) for n, at in watermarks.items() if n in named}
     return Ages(standing.held, by_site, at_most_ms(arrived_at - oldest), standing.revisions)

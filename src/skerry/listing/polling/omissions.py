@@ -362,12 +362,16 @@ def _joined(votes: Iterable[Revisions]) -> Revisions:
 
 def _agreed(votes: Sequence[Revisions], count: int) -> Revisions:
     """The sites that so many have voted for, each with the lowest revision that they all allow."""
-    if all(each is votes[0] or each == votes[0] for each in votes):
+    kinds: list[Revisions] = []
+    # They are mostly alike, and in a cut each has hundreds of sites.
+    kinds += (each for each in votes if each not in kinds)
+    if len(kinds) == 1:
         return votes[0] if len(votes) >= count else {}
     by_site = defaultdict[int, list[int]](list)
-    for each in votes:
+    for each in kinds:
+        times = votes.count(each)
         for site, revision in each.items():
-            by_site[site].append(revision)
+            by_site[site] += [revision] * times
     return {site: sorted(ats)[count - 1] for site, ats in by_site.items() if len(ats) >= count}
 
 

@@ -102,7 +102,7 @@ class Poll:
         since, left_out = self.debt
         if left_out is None and not self._is_future:
             since = -math.inf
-        owed = {n: self.floors(n) for n in (left_out or {}).keys() & self._index.copies}
+        owed = {n: self.floors(n) for n in left_out or () if n in self._index.copies}
         return News(stamp_ms, (since, since), owed)
 
     def losses(self, project: bytes, sites: dict[int, str]) -> Revisions:

@@ -193,7 +193,8 @@ class Upstream:
             self.is_busy = reply.is_busy
             self.answered_at = asked_at
             self._take_reply(request, reply, asked_at, is_whole)
-            for offer in self._admit(reply.run, reply.offers):
+            offers = self._admit(reply.run, reply.offers)
+            for offer in intake.index.advance(offers) if self._only_site is None else offers:
                 self._take(offer)
             if early := self._early_push:
                 self._early_push = None
