@@ -150,6 +150,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [A node's cost in a larger fleet](design/flat-costs.md)
 - [A large fleet's index is split by project](design/split-index.md). *Superseded by the next.*
 - [Whole copies, made cheap](design/whole-copies.md)
+- [The index's rows are in a native table](design/native-table.md)
 - [Where an index node's core goes at the peak](design/index-at-the-peak.md)
 - [Polls from the index](design/polls-from-the-index.md)
 - [Polling for changes](design/polling-for-changes.md). *Superseded by [polls from the index](design/polls-from-the-index.md).*

@@ -10,8 +10,8 @@ import pytest
 from simulation.world.network import Weather
 from skerry.listing import BOUND_MS, rows
 from skerry.listing.copies.site_copy import Update
-from skerry.listing.protocol import PUSH, Codec, Push
 from skerry.listing.indexing import archive
+from skerry.listing.protocol import PUSH, Codec, Push
 from skerry.listing.streams import transfers
 from skerry.mapper import replace
 

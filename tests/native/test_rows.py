@@ -48,9 +48,8 @@ def test_a_frame_and_a_grave_are_as_python_would_make_them():
         body, label = msgspec.msgpack.encode(server), f"\x01ACTIVE\n{server.name}\n".encode()
         frame = rows.id_bytes(server.id), blake2b(body, digest_size=8).digest()
         frame += server.revision.to_bytes(8), (rows.PROJECT_AT + 1 + len(label)).to_bytes(2)
-        assert (row := rows.pack(server)) == b"".join(
-            [*frame, server.project_id.encode(), label, body]
-        )
+        row = rows.pack(server)
+        assert row == b"".join([*frame, server.project_id.encode(), label, body])
         index.change(copy, (row,), ())
         deletion = chance.choice(NUMBERS), chance.choice(NUMBERS)
         index.change(copy, (), (row,), [Grave(row[: rows.ID_BYTES], *deletion)])
