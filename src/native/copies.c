@@ -41,7 +41,7 @@ typedef struct { double by; long long then_by; Link *link; } Ranked;
 /* `dates` has each held copy's `as_of` by its number, and else NAN. `old` has as much room. */
 typedef struct {
     PyObject base, *blanks, *copies, *shelves, *graves, *watched;
-    long long grave_bytes, changes, sites, old_count;
+    long long grave_bytes, changes, sites, old_count, block_rows;
     double *dates;
     Ranked *old;
 } Table;
@@ -130,6 +130,7 @@ static bool shelve(Table *table, Shelf *shelf, PyObject *project, PyObject *old,
                    double rank) {
     PyObject *shelves = shelf ? table->shelves : table->graves;
     if (!shelf && !(shelf = item_of(shelves, project, shelf_type))) return false;
+    if (!shelf->count) shelf->block_rows = table->block_rows;
     if (!shelf_set(shelf, bytes_in(new ? new : old).data, NULL, new, rank)) return false;
     if (!shelf->count && PyDict_DelItem(shelves, project)) return false;
     if (!PyObject_Size(table->watched) || !(PySequence_Contains(table->watched, project) ||
@@ -499,7 +500,7 @@ static PyObject *table_new(PyTypeObject *type, PyObject *arguments, PyObject *ke
     return Py_DecRef((PyObject *)table), NULL;
 }
 
-#define WRITABLE(name, kind) {#name, kind, offsetof(Copy, name), 0, NULL}
+#define WRITABLE(type, name, kind) {#name, kind, offsetof(type, name), 0, NULL}
 
 bool add_copies(PyObject *module) {
     static PyMemberDef of_share[] = {TALLY_MEMBERS(Share), {0}};
@@ -507,16 +508,17 @@ bool add_copies(PyObject *module) {
                                     MEMBER("number", T_LONGLONG, Copy, number),
                                     MEMBER("shares", T_OBJECT_EX, Copy, shares),
                                     MEMBER("grave_count", T_LONGLONG, Copy, grave_count),
-                                    WRITABLE(revision, T_LONGLONG),
-                                    WRITABLE(last_buried, T_LONGLONG),
-                                    WRITABLE(as_of, T_DOUBLE),
-                                    WRITABLE(changed_at, T_DOUBLE),
+                                    WRITABLE(Copy, revision, T_LONGLONG),
+                                    WRITABLE(Copy, last_buried, T_LONGLONG),
+                                    WRITABLE(Copy, as_of, T_DOUBLE),
+                                    WRITABLE(Copy, changed_at, T_DOUBLE),
                                     {0}};
     static PyMemberDef of_table[] = {MEMBER("copies", T_OBJECT_EX, Table, copies),
                                      MEMBER("shelves", T_OBJECT_EX, Table, shelves),
                                      MEMBER("graves", T_OBJECT_EX, Table, graves),
                                      MEMBER("watched", T_OBJECT_EX, Table, watched),
                                      MEMBER("grave_bytes", T_LONGLONG, Table, grave_bytes),
+                                     WRITABLE(Table, block_rows, T_LONGLONG),
                                      {0}};
     static PyGetSetDef getters[] = {{"first_buried", (void *)first_buried}, {0}};
     static PyMethodDef copy_methods[] = {METHOD("get", get, METH_FASTCALL),

@@ -33,7 +33,7 @@ PyObject *remains_of(Bytes row, PyObject *blanks, long long revision, long long 
 
 typedef struct { long long count, size_bytes; uint64_t digest; } Tally;
 typedef struct Block Block;
-typedef struct { PyObject base; Tally tally; Block **blocks; Py_ssize_t count; } Shelf;
+typedef struct { PyObject base; Tally tally; Block **blocks; Py_ssize_t count, block_rows; } Shelf;
 extern PyTypeObject *shelf_type;
 
 #define TALLY_MEMBERS(type)                                                                            \

@@ -4,8 +4,6 @@
 
 #include "listing.h"
 
-#define BLOCK_ROWS 128
-
 /* `head` is how its position begins. With no `position` that is all of it. */
 typedef struct { char head[ID_BYTES]; PyObject *position; } Key;
 /* A poll needs only the last two, and so touches no row that it does not list. */
@@ -80,9 +78,11 @@ static void append(Block *block, Spot *spots, Py_ssize_t count) {
     for (Py_ssize_t at = 0; at < count; at++) insert(block, block->count, spots[at]);
 }
 
-static Block *block_of(Spot *spots, Py_ssize_t count, Py_ssize_t spare) {
-    Py_ssize_t room = count + spare + count / 4;
-    Block *block = (Block *)PyType_GenericAlloc(block_type, room < BLOCK_ROWS ? room : BLOCK_ROWS);
+static Py_ssize_t most_rows(Shelf *shelf) { return shelf->block_rows < 2 ? 2 : shelf->block_rows; }
+
+static Block *block_of(Shelf *shelf, Spot *spots, Py_ssize_t count, Py_ssize_t spare) {
+    Py_ssize_t room = count + spare + count / 4, most = most_rows(shelf);
+    Block *block = (Block *)PyType_GenericAlloc(block_type, room < most ? room : most);
     if (block) block->rank = -INFINITY, append(block, spots, count);
     return block;
 }
@@ -113,8 +113,8 @@ static bool splice(Shelf *shelf, Py_ssize_t at, Py_ssize_t old, Py_ssize_t count
 static bool join_if_sparse(Shelf *shelf, Py_ssize_t at) {
     if (at < 0 || at + 1 >= shelf->count) return true;
     Block *left = shelf->blocks[at], *right = shelf->blocks[at + 1];
-    if (left->count + right->count > BLOCK_ROWS / 2) return true;
-    Block *both = block_of(left->spots, left->count, right->count);
+    if (left->count + right->count > most_rows(shelf) / 2) return true;
+    Block *both = block_of(shelf, left->spots, left->count, right->count);
     if (both) append(both, right->spots, right->count);
     return splice(shelf, at, 2, 1, both, NULL);
 }
@@ -124,20 +124,20 @@ bool shelf_set(Shelf *shelf, const char *id, PyObject *position, PyObject *row, 
     if (!position) memcpy(new.key.head, id, ID_BYTES);
     else if (!read_key(position, &new.key)) return false;
     if (!shelf->count) {
-        if (row && !splice(shelf, 0, 0, 1, block_of(&new, 1, 0), NULL)) return false;
+        if (row && !splice(shelf, 0, 0, 1, block_of(shelf, &new, 1, 0), NULL)) return false;
         return row ? tally(&shelf->tally, bytes_in(row), 1), true : true;
     }
     Place place = place_of(shelf->blocks, shelf->count, &new.key);
     Block *block = shelf->blocks[place.block];
     bool is_there = is_at(block, place.spot, &new.key), grows = row && !is_there;
-    if (grows && block->count == BLOCK_ROWS) {
-        Py_ssize_t half = BLOCK_ROWS / 2;
-        return splice(shelf, place.block, 1, 2, block_of(block->spots, half, 1),
-                      block_of(block->spots + half, half, 1)) &&
+    if (grows && block->count == most_rows(shelf)) {
+        Py_ssize_t half = block->count / 2;
+        return splice(shelf, place.block, 1, 2, block_of(shelf, block->spots, half, 1),
+                      block_of(shelf, block->spots + half, block->count - half, 1)) &&
                shelf_set(shelf, id, position, row, rank);
     }
     if (block->base.ob_refcnt > 1 || block->count + grows > block->room) {
-        if (!splice(shelf, place.block, 1, 1, block_of(block->spots, block->count, grows), NULL))
+        if (!splice(shelf, place.block, 1, 1, block_of(shelf, block->spots, block->count, grows), NULL))
             return false;
         block = shelf->blocks[place.block];
     }
@@ -150,7 +150,7 @@ bool shelf_set(Shelf *shelf, const char *id, PyObject *position, PyObject *row, 
     }
     if (row) return insert(block, place.spot, new), tally(&shelf->tally, bytes_in(row), 1), true;
     if (!block->count) return splice(shelf, place.block, 1, 0, NULL, NULL);
-    return block->count > BLOCK_ROWS / 2 ||
+    return block->count > most_rows(shelf) / 2 ||
            (join_if_sparse(shelf, place.block) && join_if_sparse(shelf, place.block - 1));
 }
 
@@ -221,6 +221,14 @@ static PyObject *known(Block *block, void *unused) {
     return block->known || (block->known = PyDict_New()) ? kept(block->known) : NULL;
 }
 
+static PyObject *shelf_new(PyTypeObject *type, PyObject *arguments, PyObject *keywords) {
+    Py_ssize_t block_rows = 0;
+    Shelf *shelf =
+        PyArg_ParseTuple(arguments, "|n", &block_rows) ? (Shelf *)PyType_GenericAlloc(type, 0) : NULL;
+    if (shelf) shelf->block_rows = block_rows;
+    return (PyObject *)shelf;
+}
+
 static void shelf_free(Shelf *shelf) {
     while (shelf->count) Py_DecRef(&shelf->blocks[--shelf->count]->base);
     free(shelf->blocks);
@@ -234,7 +242,7 @@ bool add_shelves(PyObject *module) {
     static PyMemberDef members[] = {TALLY_MEMBERS(Shelf), {0}};
     static PyMemberDef of_block[] = {MEMBER("count", T_PYSSIZET, Block, count), {0}};
     static PyGetSetDef getters[] = {{"known", (void *)known}, {0}};
-    PyType_Slot shelf_slots[] = {{Py_tp_new, PyType_GenericNew},
+    PyType_Slot shelf_slots[] = {{Py_tp_new, shelf_new},
                                  {Py_tp_dealloc, shelf_free},
                                  {Py_tp_methods, methods},
                                  {Py_tp_members, members},

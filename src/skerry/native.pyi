@@ -217,6 +217,7 @@ class Block:
 class Shelf(_Tally):
     """Rows in the order of their positions, each with its rank. One of 16 bytes must be the id."""
 
+    def __init__(self, block_rows: int = ..., /) -> None: ...
     def set(self, position: bytes, row: bytes | None, rank: float = ..., /) -> None: ...
     def blocks(self) -> list[Block]: ...
 
@@ -254,6 +255,7 @@ class RowTable:
     graves: Final[dict[bytes, Shelf]]
     watched: Final[dict[bytes, None]]
     grave_bytes: Final[int]
+    block_rows: int
 
     def older_than(self, time: float, /) -> dict[int, float]:
         """The earlier dates by site, oldest first."""

@@ -7,7 +7,7 @@ import pytest
 
 from skerry.listing import ListQuery, rows
 from skerry.listing.access import check_query
-from skerry.listing.copies import search, views
+from skerry.listing.copies import search, shelf, views
 from skerry.listing.copies.index import Index
 from skerry.listing.copies.search import MAX_LONG_SEARCHES_PER_PROJECT, Searcher, Sought
 from skerry.listing.copies.site_copy import SiteCopy
@@ -81,9 +81,10 @@ class Library:
 
 @pytest.fixture
 def library(world, make_server, monkeypatch):
+    monkeypatch.setattr(shelf, "MAX_BLOCK_ROWS", 8)
     monkeypatch.setattr(long_work, "SLICE_ITEMS", 5)
     library, chance = Library(world), random.Random(1)
-    for _ in range(400):
+    for _ in range(150):
         library.put(
             make_server(
                 project_id=chance.choice("ppppq"),

@@ -75,9 +75,9 @@ def test_a_damaged_row_is_refused_or_held_whole():
     assert sorted(shelved) == sorted(copy.rows())
 
 
-@pytest.mark.parametrize("seed", range(3))
-def test_a_shelf_is_a_sorted_list_and_its_blocks_keep_their_moment(seed):
-    chance, shelf, model = random.Random(seed), Shelf(), {}
+@pytest.mark.parametrize("block_rows", [2, 5, 128])
+def test_a_shelf_is_a_sorted_list_and_its_blocks_keep_their_moment(block_rows):
+    chance, shelf, model = random.Random(block_rows), Shelf(block_rows), {}
     positions = [b"p" * chance.choice([0, 13, 20]) + chance.randbytes(2) for _ in range(900)]
     made = [draw_server(chance, chance.randint(1, 3)) for _ in range(50)]
     blocks, then = [], []

@@ -18,6 +18,7 @@ from heapq import heappop, heappush
 from msgspec.structs import astuple
 
 from skerry.listing import deletions
+from skerry.listing.copies import shelf
 from skerry.listing.copies.relics import Relics
 from skerry.listing.copies.shelf import EVERY_PROJECT
 from skerry.listing.copies.site_copy import (
@@ -66,6 +67,7 @@ class Index(RowTable):
     def __init__(self, clock: Clock, is_mirror: bool = False) -> None:
         """A site's mirror keeps no more graves than the site, and its polls go by revisions."""
         self.part: IndexPart = None
+        self.block_rows = shelf.MAX_BLOCK_ROWS
         # Bit n is set if there is a copy of site n.
         self.held = 0
         # The copies that have late projects.

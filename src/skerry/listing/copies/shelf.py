@@ -12,6 +12,7 @@ from skerry.listing.rows import Row, unpack
 from skerry.models.servers import Server
 from skerry.native import Block, Shelf, take_rows
 
+MAX_BLOCK_ROWS = 128
 EVERY_PROJECT = b""
 # No id has room for this number.
 NO_SITE = 0x4000

@@ -33,7 +33,7 @@ def arranged(found: Iterable[Row], query: ListQuery) -> list[Row]:
 
 class View:
     def __init__(self, index: Index, shelves: Shelves, project: bytes, sort: str) -> None:
-        self.shelf, self.read_at, self._sort = Shelf(), 0.0, sort
+        self.shelf, self.read_at, self._sort = Shelf(index.block_rows), 0.0, sort
         self._rank_of, self._shelves = index.rank_of, shelves
         names = list(shelves) if project == EVERY_PROJECT else [project]
         blocks = (block for name in names for block in shelves.get(name, NO_ROWS).blocks())
