@@ -162,3 +162,17 @@ Three of those findings seem to be the checker's, which was left as it is. Each 
 | `ae88fdd6`, `eb2115f6` | | Both regions were restored from backups of 0.8.0 after an upgrade. | Held |
 
 One run restarted a whole upgraded site on 0.8.0 by mistake, after a rollback. That site started, and its books went wrong. The manual says that there is no way back, but 0.8.0 cannot refuse to go.
+
+## The scripts of earlier faults
+
+An outside set of 270 scripts, each of which once showed a fault on real processes, ran on `97181c13`, seven at a time on eight busy cores. 246 held at once.
+
+| The other 24 | How many | Result |
+|---|---|---|
+| Found a fault | 2 | A drain at a site older than 0.8.0 moved its servers and then failed. A login straight after `skerry fleet admin` got 401 in one run of three. Both are fixed, and both scripts then held. |
+| Show a stated limit | 3 | A cut site with no agent takes no write. One with a dead host launches nothing after a power cut. A region of three stops when one node is dead and another reboots. |
+| Fence a host after a restore, which now needs `--give-up-disks` | 3 | Copies with that option held. |
+| Need another change of their set-up | 3 | Copies held that state an upload's size, leave a host its address, and upgrade through 0.8.0. |
+| Run a release older than 0.8.0 beside this one, which is refused | 9 | No verdict |
+| Upload an image that is now refused | 1 | No verdict |
+| Lacked CPU, or drew an unfit link | 3 | One held when it was run again. `thin-link-collapses-under-listings` and `long-wan-copy-resets-the-upload` have no verdict. |
