@@ -19,6 +19,7 @@ VOLUME = "/volume/v3"
 LOOK_EVERY_S = 0.3
 # So many looks pass before a front misses a copy, or has made one.
 PATIENCE, COPYING = 4, 5
+ALIKE = "a guest reads only from a volume whose copies are alike"
 KEPT = "a volume has every write that was acknowledged or read"
 
 
@@ -123,7 +124,8 @@ class Copies:
         for order in orders:
             key, last = order.volume_id, self.orders.get(order.volume_id, order)
             if order.turn < last.turn:
-                raise Violation("a volume's turn only rises", f"{order} after {last}")
+                report(VolumeReport(order.host, key, order.generation, later_turn=last.turn))
+                continue
             self.orders[key], self._told[key] = order, None
             if order.erases:
                 self.files.pop(key, None)
@@ -156,6 +158,8 @@ class Copies:
         if len(served) == len(names) and key not in self._in_flight:
             if lost := known - served[0]:
                 raise Violation(KEPT, f"{sorted(lost)} are missing under {order}")
+            if any(file != served[0] for file in served):
+                raise Violation(ALIKE, str(order))
             known |= served[0]
         number = self._in_flight.setdefault(key, next(self._storage.numbers))
         for file in served:

@@ -1,25 +1,25 @@
 """Bugs in a site's choice of a volume's copies."""
 
-from simulation.fleet.volumes import KEPT
+from simulation.fleet.volumes import ALIKE, KEPT
 from simulation.planted import Bugs
-from simulation.scenarios.volumes import ERASED, WHOLE
+from simulation.scenarios.volumes import ERASED
 from skerry.mapper import replace
 
 BUGS = Bugs("volumes")
 plant = BUGS.plant
 
 
-@plant("compute.attachments.volumes.hosts.take_report", KEPT)
+@plant("compute.attachments.volumes.hosts.take_report", KEPT, ALIKE)
 def trust_a_copy_that_is_being_made(take, tx, report):
     take(tx, replace(report, has_joined=True))
 
 
-@plant("compute.attachments.volumes.copies.with_guest_on", KEPT, WHOLE)
+@plant("compute.attachments.volumes.copies.with_guest_on", ALIKE)
 def keep_both_copies_after_an_evacuation(_, reader, volume, host):
     return replace(volume, guest_host=host)
 
 
-@plant("compute.attachments.volumes.copies.without", KEPT)
+@plant("compute.attachments.volumes.copies.without", KEPT, ALIKE)
 def keep_the_copy_that_failed(_, volume, names):
     return replace(volume, current=tuple(n for n in volume.current if n in names) or volume.current)
 

@@ -138,6 +138,10 @@ class VolumesScenario:
         return host.name, how
 
     def _evacuate(self) -> object:
+        """If no host is off, one with a guest loses its power now."""
+        server = self._any(Server, lambda server: server.host)
+        if server and all(host.agent.running and not host.is_cut for host in self._rack):
+            self._storage.hosts[server.host].power_off()
         if not (off := [host.name for host in self._rack if not host.is_on]):
             return None
         self._change(name := self._chance.choice(off), fenced=True)

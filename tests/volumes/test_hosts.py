@@ -143,3 +143,21 @@ def test_a_host_makes_only_a_few_copies_at_a_time(rack):
         most = max(most, sum(bool(volume.joining) for volume in volumes))
     assert 0 < most <= 2 * COPYING_AT_ONCE
     assert not any(leaving in volume.current for volume in volumes)
+
+
+def test_a_restore_with_no_archive_never_serves_a_copy_that_was_dropped(no_archives, make_fleet):
+    rack = Rack(make_fleet(sites=1, hosts=1))
+    backup, (first, second) = back_up(rack.site), rack.volume.current
+    rack.site.admin.act(rack.server_id, "os-stop").expect(202)
+    rack.writes_after(2)
+    rack.storage.hosts[second].power_off()
+    rack.site.admin.act(rack.server_id, "os-start").expect(202)
+    assert rack.writes_after(15)
+    restore(rack.site, backup)
+    rack.storage.hosts[second].host.start()
+    rack.writes_after(30)
+    assert (rack.cinder.show(rack.id)["status"], rack.kinds_found()) == ("error", ["failed_volume"])
+    rack.site.change(first, fenced=True)
+    rack.site.admin.act(rack.server_id, "evacuate", {}).expect(409)
+    rack.writes_after(30)
+    assert rack.storage.known[rack.id] <= rack.storage.files_of(rack.id)[first]

@@ -132,7 +132,7 @@ class Volume(Record, kw_only=True, frozen=True):
     task: Task | None = None
     # Why it cannot be used.
     fault: str | None = None
-    # A host has a later turn than its site knows. No copy is then dropped, rebuilt or erased.
+    # A host has a later turn than its site knows. No host then gets an order, until it is deleted.
     is_in_doubt: bool = False
     server_id: str | None = None
     device: str = ""

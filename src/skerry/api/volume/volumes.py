@@ -1,6 +1,7 @@
 """/volumes and their metadata."""
 
 import ast
+import asyncio
 from contextlib import suppress
 from functools import partial
 from typing import Any
@@ -248,12 +249,16 @@ async def _read(
     marker: str | None,
     limit: int,
 ) -> pages.Run:
-    answers = await canvass.ask(asked, orders.SCAN, replace(scan, after=marker, limit=limit + 1))
-    found = {each.id: each for volumes, _ in answers for each in volumes if not each.goes_to}
-    for leaving in (each for volumes, _ in answers for each in volumes if each.id not in found):
+    async def follow(volume_id: str) -> None:
+        """It is on its way, or its new site may have answered before it came."""
         with suppress(NotFound):
-            if scan.finds(volume := await sites.show(services, request, leaving.id)):
+            if scan.finds(volume := await sites.show(services, request, volume_id)):
                 found[volume.id] = volume
+
+    answers = await canvass.ask(asked, orders.SCAN, replace(scan, after=marker, limit=limit + 1))
+    every = [each for volumes, _ in answers for each in volumes]
+    found = {each.id: each for each in every if not each.goes_to}
+    await asyncio.gather(*(follow(each.id) for each in every if each.id not in found))
     runs = [pages.Run([], reached) for _, reached in answers]
     rows = pages.Run([_row(request, volume) for volume in found.values()])
     return pages.merged([rows, *runs], scan.is_descending, limit)

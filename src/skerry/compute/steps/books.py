@@ -3,6 +3,7 @@
 from contextlib import suppress
 
 from skerry.compute import claims
+from skerry.compute.attachments import volumes
 from skerry.compute.attachments.ports import ways_out
 from skerry.compute.launching.placement import Need, Scheduler
 from skerry.compute.restores.strays import Strays
@@ -25,6 +26,7 @@ class Books:
     def host_for(self, tx: Transaction, server: Server, need: Need) -> Host:
         """While the site's network is full, it prefers one where the server has a way out."""
         if server.volumes:
+            volumes.require_can_follow(tx, server)
             old = tuple(host.name for host in tx.query(Host) if host.format < V0_9)
             need = need._replace(avoid=need.avoid + old)
         host = self.scheduler.choose(tx, need)

@@ -35,7 +35,7 @@ def start(
     if move and not claims.host_named(tx, move.source).fenced:
         check_named_host(server, named_host, move.source)
         return revert.start(tx, books, server)
-    volumes.require_copies_left(tx, server)
+    volumes.require_can_follow(tx, server)
     host = None if named_host else _host_for_its_group(tx, books, server)
     host = host or books.host_for(tx, server, boot.need_of(tx, server, named_host))
     for claim in claims.claims_of(tx, server):

@@ -14,7 +14,7 @@ from skerry.models.hosts import Guest
 from skerry.models.servers import Server, ServerFlavor, site_number_of
 from skerry.models.volumes import DiskOrder, Volume, VolumeClaim
 from skerry.networks import shares
-from skerry.runtime.errors import Conflict, Forbidden, Invalid, NoCapacity
+from skerry.runtime.errors import Forbidden, Invalid, NoCapacity
 
 
 class _Offer(NamedTuple):
@@ -103,15 +103,14 @@ def follow(tx: Transaction, server: Server) -> None:
         copies.save(tx, replace(volume, standby=next(others, None)))
 
 
-def require_copies_left(reader: Reader, server: Server) -> None:
-    """Before an evacuation."""
-    for mount in server.volumes:
-        if all(
-            copies.is_off(reader, name) for name in rows.stored(reader, mount.volume_id).current
-        ):
-            raise Conflict(
-                f"Volume {mount.volume_id} has no copy but on a fenced host. Nothing was done. "
-                "Bring that host back, or detach the volume."
+def require_can_follow(reader: Reader, server: Server) -> None:
+    """Before it is given another host."""
+    for volume in (rows.stored(reader, mount.volume_id) for mount in server.volumes):
+        is_off = all(copies.is_off(reader, name) for name in volume.current)
+        if is_off or (volume.fault and not volume.is_new):
+            raise NoCapacity(
+                f"Volume {volume.id} has no copy that another host could use. Nothing was done. "
+                "Bring its host back, or detach it."
             )
 
 

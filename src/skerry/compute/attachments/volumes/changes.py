@@ -232,4 +232,4 @@ def _detach(tx: Transaction, server: Server, volume: Volume) -> None:
         raise Invalid("Cannot detach a root device volume. Nothing was done.")
     volume = replace(volume, task="detaching")
     is_on = volume.guest_host and not copies.is_off(tx, volume.guest_host)
-    copies.save(tx, volume if is_on else rows.detached(tx, volume))
+    copies.save(tx, volume if is_on and not volume.is_in_doubt else rows.detached(tx, volume))

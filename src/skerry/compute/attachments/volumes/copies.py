@@ -64,7 +64,7 @@ def without(volume: Volume, names: Iterable[str]) -> Volume:
 
 def torn(reader: Reader, volume: Volume) -> Volume:
     """Its copies may differ in writes that nobody was told of, so one is made from another."""
-    if len(volume.current) < 2:
+    if len(volume.current) < 2 or volume.is_in_doubt:
         return volume
     kept = (
         working(reader, volume.current)
@@ -83,7 +83,7 @@ def with_guest_on(reader: Reader, volume: Volume, host: str | None) -> Volume:
 
 def save(tx: Transaction, volume: Volume) -> Volume:
     before = tx.get(Volume, volume.id)
-    if volume.current:
+    if volume.current and not volume.is_in_doubt:
         idle_fronts = sorted(working(tx, volume.current), key=lambda name: name != volume.front)
         front = volume.guest_host or (idle_fronts or volume.current)[0]
         current = tuple(sorted(volume.current, key=lambda name: name != front))
@@ -160,7 +160,7 @@ def _order_hosts(tx: Transaction, volume: Volume) -> None:
         addresses={n: at for n in (*volume.holders, volume.front) if (at := address_of(tx, n))},
     )
     named = [*volume.holders, volume.front, *filter(None, [common.standby])]
-    is_whole = len(volume.current) >= volume.copies and not (volume.fault or volume.is_in_doubt)
+    is_whole = len(volume.current) >= volume.copies and not volume.fault
     for name in dict.fromkeys([*named, *held]):
         claim = held.get(name) or VolumeClaim(
             host=name, volume_id=volume.id, reserved_gb=0, order=common

@@ -19,6 +19,7 @@ from skerry.mapper.large_tables import resumable
 from skerry.models.directory import Image
 from skerry.models.hosts import Host
 from skerry.models.servers import Server
+from skerry.models.usage import has_lost_nothing_since
 from skerry.models.volumes import Volume, VolumeClaim, VolumeOrder, VolumeReport
 from skerry.net.topology import Identity
 from skerry.runtime.errors import Conflict, Forbidden
@@ -117,9 +118,9 @@ class VolumeHosts:
     def _mend_each(self, busy: Counter[str], ids: list[str], tx: Transaction) -> None:
         require_all_known(tx, self._homes.site)
         room = copies.Room(tx)
-        for volume in filter(None, (tx.get(Volume, each) for each in ids)):
-            volume = _without_the_lost(tx, volume)
-            copies.save(tx, self._with_joiner(tx, room, busy, volume))
+        for volume in (tx.get(Volume, each) for each in ids):
+            if volume and not volume.is_in_doubt:
+                copies.save(tx, self._with_joiner(tx, room, busy, _without_the_lost(tx, volume)))
 
     def _with_joiner(
         self, tx: Transaction, room: copies.Room, busy: Counter[str], volume: Volume
@@ -157,12 +158,12 @@ def take_report(tx: Transaction, report: VolumeReport) -> None:
         return
     if claim.order.erases and not (report.later_turn or report.error):
         copies.release(tx, claim)
-    if (volume := tx.get(Volume, report.volume_id)) is None:
+    if (volume := tx.get(Volume, report.volume_id)) is None or volume.is_in_doubt:
         return
     if report.later_turn:
         volume = replace(volume, fault=_FORGOTTEN, is_in_doubt=True)
     elif report.failed or report.is_torn:
-        volume = volume if volume.is_in_doubt else _after_failure(tx, volume, report)
+        volume = _after_failure(tx, volume, report)
     elif report.host == volume.front:
         volume = _after_error(tx, volume, report.error) if report.error else _obeyed(tx, volume)
         if report.has_joined and volume.joining:
@@ -174,6 +175,9 @@ def _after_failure(tx: Transaction, volume: Volume, report: VolumeReport) -> Vol
     """Only the front can speak of another host's copy."""
     named = report.failed if report.host == volume.front else {report.host} & {*report.failed}
     failed = [name for name in volume.holders if name in named]
+    if not has_lost_nothing_since(tx, volume.revision):
+        # One that is unheard since a restore with no archive may be the only one that is current.
+        failed = [name for name in failed if not claims.is_unheard(tx, name)]
     for name, claim in copies.claims_of(tx, volume.id).items():
         if name in failed:
             tx.put(claim, failed_ms=tx.now_ms)
@@ -198,7 +202,7 @@ def _after_error(tx: Transaction, volume: Volume, error: str) -> Volume:
 def _obeyed(tx: Transaction, volume: Volume) -> Volume:
     """The front has reached every current copy under this turn, so they have all obeyed."""
     was_new = volume.is_new
-    volume = replace(volume, is_new=False, fault=volume.fault if volume.is_in_doubt else None)
+    volume = replace(volume, is_new=False, fault=None)
     if volume.task == "detaching":
         return rows.detached(tx, volume)
     return volume if was_new and volume.task == "attaching" else replace(volume, task=None)
@@ -222,6 +226,6 @@ def _without_the_lost(tx: Transaction, volume: Volume) -> Volume:
         volume = rows.detached(tx, volume)
     if volume.joining and len(copies.working(tx, [volume.front, volume.joining])) < 2:
         volume = replace(volume, joining=None)
-    if copies.working(tx, volume.current) and not volume.is_in_doubt:
+    if copies.working(tx, volume.current):
         volume = copies.without(volume, [n for n in volume.current if copies.is_off(tx, n)])
     return volume
