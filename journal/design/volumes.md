@@ -29,3 +29,30 @@ Dropping both would need a third exchange and a bound on a message's age.
 - After a restore with no archive, a volume was rightly marked as failed, but an evacuation still gave it a new turn, under which a stale copy was served. Such a volume now gets no orders.
 - A launch that put a copy on its guest's host wrote that host's record back as it had read it, and so lost the copy's room. 28 of the first 30 seeds showed it.
 - A front whose own copy had been dropped kept the stale file for as long as the guest stayed, as an order to erase also ended a host's other parts. 3 of 30 seeds showed it.
+- A list followed each lately moved volume in turn, so a page of 10 volumes took 340 ms. It now follows them together.
+
+## Each call's time
+
+`benchmarks/volume_routes.py --volumes N`, on a lab of three sites with eight fake hosts each, on three cores of a busy machine. Each figure is the median of 20 rounds in ms, with the worst.
+
+| Call | With 10 volumes | With 6,000 |
+|---|---|---|
+| Launch with no volume | 2.6 (126.9) | 2.1 (101.3) |
+| Create | 3.1 (4.4) | 2.8 (4.3) |
+| Until available, after create | 7.2 (9.4) | 6.7 (8.0) |
+| Show | 0.8 (1.3) | 0.6 (1.8) |
+| Search by name | 90.0 (93.3) | 89.7 (90.8) |
+| List a page of up to 1,000 | 124.7 (126.0) | 246.6 (257.1) |
+| Limits | 90.2 (92.2) | 89.5 (90.4) |
+| Attach | 3.8 (5.1) | 3.5 (4.6) |
+| Until in-use, after attach | 7.9 (9.9) | 7.6 (10.7) |
+| Extend | 2.8 (4.0) | 2.3 (3.5) |
+| Until in-use, after extend | 7.0 (9.7) | 6.1 (7.5) |
+| Detach | 2.5 (3.0) | 2.3 (2.7) |
+| Until available, after detach | 6.7 (7.6) | 6.1 (7.0) |
+| Delete | 2.3 (2.8) | 2.0 (2.4) |
+| Create with no zone | 3.4 (4.2) | 2.9 (4.5) |
+| Attach that at another site | 100.7 (106.5) | 98.5 (100.7) |
+| Launch with a new root volume | 4.8 (103.4) | 4.4 (5.4) |
+
+A change costs what a launch does, which is one commit. A search crosses the WAN twice, to the region and then to the sites, and that is all of its time. Each list here also followed the volumes that earlier rounds had moved.
