@@ -23,6 +23,9 @@ for n in $(seq {memory_mb}); do cp /seed /copy-$n; done
 for n in $(seq {disk_mb}); do cat /seed; done | dd of=/dev/vda bs=1M seek=64 conv=fsync
 echo filled-$((1 + 1))
 """
+KEEPS_WRITING = (
+    b"while usleep 5000; do dd if=/seed of=/dev/vda seek=99999 count=8 conv=fsync; done 2>&-"
+)
 # It pings every 5 ms until its input ends, and prints the longest time with no answer.
 PINGS = """
 import select, socket, sys, time
@@ -45,10 +48,20 @@ def until(is_done):
         time.sleep(0.05)
 
 
-def measure(lab, admin, flavor, memory_mb, disk_mb, rounds):
+def admin_of(lab):
+    api, cacert = lab.cluster["sites"][0]["nodes"][0]["api"], lab.cluster["cacert"]
+    return Client(api, cacert).log_in(**lab.cluster["admin"])
+
+
+def measure(lab, admin, flavor, memory_mb, disk_mb, rounds, has_volume):
     script = FILLS.format(memory_mb=memory_mb, disk_mb=disk_mb).encode()
     server = {"name": "moving", "flavorRef": flavor, "imageRef": BOOTABLE_IMAGE}
     server |= {"availability_zone": SITE, "security_groups": [{"name": "skerry-open"}]}
+    if has_volume:
+        root = {"source_type": "image", "uuid": BOOTABLE_IMAGE, "volume_size": 2, "boot_index": 0}
+        root |= {"destination_type": "volume", "delete_on_termination": True}
+        server |= {"imageRef": "", "block_device_mapping_v2": [root]}
+        script += KEEPS_WRITING
     server["user_data"] = base64.b64encode(script).decode()
     made = admin.send("POST", SERVERS, {"server": server}).expect(202).json["server"]
     path = f"{SERVERS}/{made['id']}"
@@ -82,14 +95,11 @@ def main():
     parser.add_argument("--dir", type=Path, default=Path("lab"))
     parser.add_argument("--rounds", type=int, default=4)
     parser.add_argument("--only-small", action="store_true")
+    parser.add_argument("--volume", action="store_true", help="boot from one, and keep writing")
     options = parser.parse_args()
-    lab = Lab(options.dir)
-    cluster = lab.cluster
-    admin = Client(cluster["sites"][0]["nodes"][0]["api"], cluster["cacert"]).log_in(
-        **cluster["admin"]
-    )
+    admin = admin_of(lab := Lab(options.dir))
     for flavor, *sizes in (("42", 1, 1), ("c1", 1000, 1000))[: 2 - options.only_small]:
-        measure(lab, admin, flavor, *sizes, options.rounds)
+        measure(lab, admin, flavor, *sizes, options.rounds, options.volume)
 
 
 if __name__ == "__main__":

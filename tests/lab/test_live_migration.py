@@ -49,7 +49,7 @@ for connection in itertools.count():
 class Counter(Hosts):
     def __init__(self, fleet, stack, scratch):
         super().__init__(fleet, stack)
-        self.id, self._answers = self.boot(COUNTS), scratch / "answers"
+        self.id, self._answers = self.boot_counter(), scratch / "answers"
         self.act(self.id, "addSecurityGroup", {"name": "skerry-open"}).expect(202)
         address = self.show(self.id)["addresses"][SITE][0]["addr"]
         inside = "nsenter", "--net", "--target", str(self.lab.processes(f"{SITE}/switch")[0].pid)
@@ -57,6 +57,9 @@ class Counter(Hosts):
         client = subprocess.Popen([*inside, sys.executable, "-c", ASKS, address], stdout=output)
         stack.callback(stack.enter_context(client).kill)
         self.goes_on()
+
+    def boot_counter(self):
+        return self.boot(COUNTS)
 
     def answers(self):
         """Each one's connection, boot and number."""

@@ -34,13 +34,6 @@ class FakeVolumes:
             )
 
 
-class NoVolumes:
-    def follow(self, orders: list[VolumeOrder], report: Callable[[VolumeReport], None]) -> None:
-        for order in orders:
-            error = None if order.erases else "Its host's driver cannot keep volumes."
-            report(VolumeReport(order.host, order.volume_id, order.generation, error=error))
-
-
 class VolumeFollower:
     def __init__(self, rpc: Rpc, driver: VolumeDriver) -> None:
         self._rpc, self._driver, self._is_sending = rpc, driver, False

@@ -39,6 +39,9 @@ CHUNK_BYTES = 1 << 20
 # Any but root's, so that libvirt runs a session and touches nothing of the machine's own.
 SESSION_USER = 65534
 _DIES_WITH_PARENT = ("setpriv", "--pdeathsig", "KILL")
+_END_DAEMONS = """cat; for pid in "$1"/volumes/*/*/*/pid; do
+    [ -e "$pid" ] && ! flock --nonblock --shared "$pid" true && kill -KILL "$(cat "$pid")"
+done"""
 
 
 def why_no_real_guests() -> str | None:
@@ -179,6 +182,10 @@ def _start_machine(
 
 def run_libvirt(folder: Folder, name: str, site: str) -> None:
     directory, agent = folder.machines / name, name.replace("/libvirt", "/agent")
+    # Volumes' daemons outlive their agent, but not their machine.
+    _ender = subprocess.Popen(
+        ["sh", "-c", _END_DAEMONS, "sh", folder.data_dir(agent)], stdin=subprocess.PIPE
+    )
     if not is_plugged_in(folder, agent):
         machine = start_libvirt(directory)
         node.notify(node.READY)

@@ -8,10 +8,11 @@ would not match its disk afterwards.
 import contextlib
 import os
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import cached_property
 from itertools import starmap
 from pathlib import Path
+from typing import NamedTuple
 from xml.etree import ElementTree
 from xml.sax.saxutils import quoteattr
 
@@ -50,6 +51,15 @@ PROBE = bytes.fromhex(
 os.environ["LIBVIRT_AUTOSTART"] = "0"
 # Every error is raised too, so libvirt need not print it.
 libvirt.registerErrorHandler(lambda *_: None, None)
+
+
+class VolumeDisk(NamedTuple):
+    volume_id: str
+    server_id: str
+    device: str
+    # Its front's.
+    socket: Path
+    size: int
 
 
 class Domains:
@@ -176,7 +186,12 @@ class Domains:
             _drop_saved_memory(domain)
 
     def set_power(
-        self, host: str, guest: Guest, files: GuestFiles, before_running: Callable[[], None]
+        self,
+        host: str,
+        guest: Guest,
+        files: GuestFiles,
+        before_running: Callable[[], None],
+        volumes: Sequence[VolumeDisk] = (),
     ) -> None:
         """A guest that is off takes its shape from `guest`. `before_running` may refuse."""
         domain = self.own(host, guest.server_id)
@@ -184,7 +199,7 @@ class Domains:
             raise GuestFailure("A domain that is not this host's has the server's id.")
         # A stop defines nothing anew, so that it needs no room on the daemon's disk.
         if domain is None or (_is_off(domain) and guest.power != "stopped"):
-            domain = self.connection.defineXML(self.guest_xml(host, guest, files))
+            domain = self.connection.defineXML(self.guest_xml(host, guest, files, volumes))
         if guest.power == "stopped":
             self.cut_power(host, guest.server_id)
         elif self.power(host, guest.server_id) != guest.power:
@@ -257,12 +272,15 @@ class Domains:
         mark = ElementTree.fromstring(domain.XMLDesc()).find(f"metadata/{{{NAMESPACE}}}guest")
         return domain if mark is not None and mark.get("host") == host else None
 
-    def guest_xml(self, host: str, guest: Guest, files: GuestFiles) -> str:
+    def guest_xml(
+        self, host: str, guest: Guest, files: GuestFiles, volumes: Sequence[VolumeDisk]
+    ) -> str:
         identity = f"""
             <name>skerry-{guest.server_id}</name>
             <uuid>{guest.server_id}</uuid>
             <metadata><s:guest xmlns:s="{NAMESPACE}" host={quoteattr(host)}/></metadata>"""
-        devices = _disk_xml(files.disk, "qcow2", "vda")
+        devices = _disk_xml(files.disk, "qcow2", "vda") if guest.image_id else ""
+        devices += "".join(map(volume_xml, volumes))
         devices += _disk_xml(files.config_drive, "raw", "vdb", "<readonly/>")
         for disk, device in zip(files.more_disks(), ("vdc", "vdd"), strict=False):
             devices += _disk_xml(disk, "qcow2", device)
@@ -313,7 +331,7 @@ def _as_user(xml: str, user: int) -> str:
     label = add(domain, "seclabel", type="static", model="dac", relabel="yes")
     add(label, "label").text = f"+{user}:+{user}"
     # Or libvirt would take a disk from the agent, and its image from other guests.
-    for source in domain.findall("devices/*/source"):
+    for source in domain.findall("devices/*/source[@file]"):
         add(source, "seclabel", model="dac", relabel="no")
     return ElementTree.tostring(domain, "unicode")
 
@@ -342,6 +360,20 @@ def _disk_xml(path: Path, disk_format: str, device: str, more: str = "") -> str:
           <driver name="qemu" type="{disk_format}"/>
           <source file={quoteattr(str(path))}/>
           <target dev="{device}" bus="virtio"/>{more}
+        </disk>"""
+
+
+def volume_xml(disk: VolumeDisk) -> str:
+    """An error pauses the guest, and its request is sent again when it is resumed."""
+    return f"""
+        <disk type="network" device="disk">
+          <driver name="qemu" type="raw" cache="writethrough"
+                  error_policy="stop" rerror_policy="stop"/>
+          <source protocol="nbd" name="{disk.server_id}">
+            <host transport="unix" socket={quoteattr(str(disk.socket))}/>
+          </source>
+          <target dev={quoteattr(disk.device)} bus="virtio"/>
+          <serial>{disk.volume_id}</serial>
         </disk>"""
 
 

@@ -331,13 +331,18 @@ def _overwrite(path: Path, data: bytes) -> None:
 
 
 def _create_overlay(disk: Path, base: Path, image_format: str, size_gb: int) -> None:
-    image_size = _image_size(base, image_format)
+    image_size = checked_size(base, image_format)
     if 0 < size_gb << 30 < image_size:
         raise GuestFailure(f"The image is larger than the flavor's disk of {size_gb} GB.")
-    if image_format == "qcow2":
-        _check_end(base)
     size = size_gb << 30 or image_size
     qemu_img("create", "-f", "qcow2", "-b", base.name, "-F", image_format, disk, str(size))
+
+
+def checked_size(image: Path, image_format: str) -> int:
+    size = _image_size(image, image_format)
+    if image_format == "qcow2":
+        _check_end(image)
+    return size
 
 
 def _image_size(image: Path, image_format: str) -> int:

@@ -31,8 +31,9 @@ from skerry.agent.libvirt.domains import Domains
 from skerry.agent.libvirt.downloads import from_site
 from skerry.agent.libvirt.files import DiskSizes, GuestFiles
 from skerry.agent.libvirt.held_images import HeldImages
-from skerry.agent.libvirt.images import ImageCache
+from skerry.agent.libvirt.images import NO_IMAGE, ImageCache
 from skerry.agent.libvirt.layout import read_layout
+from skerry.agent.libvirt.live.qemu import release
 from skerry.agent.libvirt.live.steps import OPERATIONS, LiveSteps, Work
 from skerry.agent.libvirt.neighbours import Neighbours
 from skerry.agent.libvirt.ports import Ports
@@ -43,7 +44,7 @@ from skerry.agent.libvirt.serial import LibvirtPort, Relays
 from skerry.agent.libvirt.settings import LibvirtSettings
 from skerry.agent.libvirt.snapshots import read_copy
 from skerry.agent.libvirt.staging import Staging
-from skerry.agent.volumes import NoVolumes
+from skerry.agent.libvirt.volumes.volumes import Volumes
 from skerry.compute.agents.protocol import Blueprint, Setup
 from skerry.compute.launching.drivers import beyond_libvirt
 from skerry.compute.orders import HostSpec
@@ -71,16 +72,20 @@ class LibvirtHypervisor:
     ) -> None:
         self._specs, self._names = hosts, [host.name for host in hosts]
         self._runtime, self._directory, self._settings = runtime, directory, settings
-        self.volumes = NoVolumes()
         self._daemon = Daemon(settings, self._note_news)
         self._ports = Ports(runtime, settings, self._held, self._note_news)
-        self._power = PowerSwitch(runtime, self._daemon, self._ports, settings.shutdown_s)
         self._cache = ImageCache(
             runtime, directory / "images", settings.cache_mb << 20, settings.source_host
         )
         self._held_images = HeldImages(self._daemon, self._cache)
         self._records = Records(self._daemon, self._files, self._note_news)
         self._guests = self._records.guests
+        self.volumes = Volumes(
+            runtime, directory, self._daemon, self._cache, self._guests, self._run_alone
+        )
+        self._power = PowerSwitch(
+            runtime, self._daemon, self._ports, self.volumes.require, settings.shutdown_s
+        )
         size = shutil.disk_usage(directory).total
         self._room = Room(hosts, size, self._cache, settings.cache_mb, self._records, self._needs)
         self._relays: Relays = {}
@@ -180,7 +185,7 @@ class LibvirtHypervisor:
         self._held_images.rpc = rpc
         self._neighbours = Neighbours(rpc, self._cache, self.guest, self._files)
         parts = self._daemon, self._neighbours, self._cache, self._ports, self._power, self._records
-        self._live = LiveSteps(rpc, *parts, self._files, self._run_alone)
+        self._live = LiveSteps(rpc, *parts, self._files, self._run_alone, self.volumes)
         try:
             self._address = await self._neighbours.listen(
                 self._settings.address, self._settings.port
@@ -189,6 +194,7 @@ class LibvirtHypervisor:
             raise Unavailable(
                 f"Cannot listen for the site's other hosts: {cause_of(error)}."
             ) from None
+        self.volumes.join(rpc, self._address, self._settings.volume_ports)
         links = self._directory / "staged"
         Staging(rpc, self._names, self._cache, links, self._awaiting_image)
         self._ports.follow(rpc, self._names)
@@ -453,7 +459,7 @@ class LibvirtHypervisor:
     async def _fetch_image(
         self, held: AsyncExitStack, key: Key, wanted: Guest, plan: Blueprint, setup: Setup | None
     ) -> Draft:
-        source, files = plan.image, self._files(key)
+        source, files = plan.image if wanted.image_id else NO_IMAGE, self._files(key)
         if source is None:
             cause = f"Image {wanted.image_id} is deleted, or has no location."
             raise GuestFailure(cause, is_guests_fault=True)
@@ -660,6 +666,8 @@ class LibvirtHypervisor:
         power: Power | None = await self._daemon.call(Domains.power, *key)
         if power is None and key in self._unwanted:
             return
+        if (power, guest.power) == ("paused", "running") and await self._daemon.call(release, key):
+            return
         if power is None and guest.power == "running":
             try:
                 before_running = partial(self._before_old_guest_runs, key)
@@ -686,7 +694,7 @@ class LibvirtHypervisor:
         return {server_id for _, server_id in (*self._guests, *self._unrecorded)}
 
     def _needs(self) -> dict[Key, Shape]:
-        return {key: room for key, (room, _) in self._jobs.items()}
+        return {key: room for key, (room, _) in self._jobs.items()} | self.volumes.room()
 
     def _files(self, key: Key) -> GuestFiles:
         return GuestFiles(self._directory.joinpath("guests", *key))

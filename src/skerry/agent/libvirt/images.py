@@ -8,6 +8,7 @@ they take what the guests' disks leave.
 
 import asyncio
 import errno
+import hashlib
 import logging
 import os
 from collections import Counter
@@ -18,12 +19,15 @@ from functools import partial
 from pathlib import Path
 
 from skerry.agent.driver import GuestFailure
+from skerry.agent.libvirt.daemon import in_thread
 from skerry.agent.libvirt.downloads import FAILURES, Chunk, Source, checksum, download, from_web
 from skerry.agent.libvirt.patience import patiently
 from skerry.compute.agents.protocol import ImageSource, Neighbour
 from skerry.models.images import ImageFile
 from skerry.runtime import Runtime
 
+# A guest that boots from a volume has a root file too, which it never sees. It lies on this.
+NO_IMAGE = ImageSource("", hashlib.sha256().hexdigest(), "raw")
 NEIGHBOURS_TRIED = 4
 PARTIAL = ".part"
 _BAD_DISK = (errno.EIO, errno.EROFS, errno.EACCES)
@@ -81,6 +85,8 @@ class ImageCache:
         checks = demand.checks
         try:
             async with demand.turn:
+                if image.sha256 == NO_IMAGE.sha256:
+                    await in_thread(path.touch)
                 if demand.checks == checks and path.exists():
                     await self._drop_if_damaged(path)
                     demand.checks += 1

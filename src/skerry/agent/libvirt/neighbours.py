@@ -91,10 +91,9 @@ class Neighbours:
         self._guest, self._files = guest, files
         self._offers: dict[Key, _Offer] = {}
         self._leaving: set[Key] = set()
-        self._is_neighbour = is_agent_of(rpc.site)
         cache.from_neighbour = lambda holder, sha256: partial(self._read_from, holder, sha256, None)
-        rpc.serve(OFFER, self._offer, self._is_neighbour)
-        rpc.serve(READ, self._read, self._is_neighbour)
+        rpc.serve(OFFER, self._offer, is_agent_of(rpc.site))
+        rpc.serve(READ, self._read, is_agent_of(rpc.site))
 
     async def listen(self, host: str | None, port: int) -> str:
         """Returns the address. The default host is the one from which it reaches its site."""
@@ -138,7 +137,7 @@ class Neighbours:
         if sender is None:
             raise Conflict("Its host cannot send it.")
         there, manifest = (sender.host, key[1]), None
-        async with self.line_to(sender) as line:
+        async with line_to(self._rpc, sender) as line:
             while manifest is None:
                 manifest = await line.call(OFFER, there, SILENCE_S)
         for path, sha256 in (
@@ -153,19 +152,13 @@ class Neighbours:
     async def _read_from(
         self, holder: Neighbour, sha256: str, guest: Key | None, offset: int
     ) -> AsyncGenerator[Chunk, None]:
-        async with self.line_to(holder) as line:
+        async with line_to(self._rpc, holder) as line:
             while True:
                 data, size = await line.call(READ, Piece(sha256, offset, guest), SILENCE_S)
                 if not data:
                     return
                 yield Chunk(offset, data, size)
                 offset += len(data)
-
-    def line_to(self, other: Neighbour) -> AbstractAsyncContextManager[Line]:
-        def is_expected(peer: Identity) -> bool:
-            return self._is_neighbour(peer) and speaks_for(peer, frozenset([other.host]))
-
-        return direct.line_to(self._rpc, other.address, is_expected)
 
     async def blueprint(self, key: Key) -> Blueprint:
         return await self._rpc.call_group(self._rpc.site, BLUEPRINT, (*key, False), SITE_TIMEOUT_S)
@@ -226,6 +219,13 @@ class Neighbours:
             disks = {sums.disk: files.disk, sums.ephemeral: files.ephemeral}
             return disks.get(sha256, files.config_drive)
         raise Forbidden(f"{self._rpc.name} has not offered that disk to {peer.name}.")
+
+
+def line_to(rpc: Rpc, other: Neighbour) -> AbstractAsyncContextManager[Line]:
+    def is_expected(peer: Identity) -> bool:
+        return is_agent_of(rpc.site)(peer) and speaks_for(peer, frozenset([other.host]))
+
+    return direct.line_to(rpc, other.address, is_expected)
 
 
 def _read_piece(path: Path, offset: int) -> tuple[bytes, int]:

@@ -6,13 +6,13 @@ asked of that guest until it has ended. Cutting the power ends it.
 
 import asyncio
 import math
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from typing import Any
 
 from skerry.agent.driver import GuestFailure
 from skerry.agent.libvirt.daemon import Daemon, ends_in_time
-from skerry.agent.libvirt.domains import Domains
+from skerry.agent.libvirt.domains import Domains, VolumeDisk
 from skerry.agent.libvirt.files import GuestFiles
 from skerry.agent.libvirt.hotplug import Hotplug
 from skerry.agent.libvirt.ports import Ports
@@ -20,6 +20,7 @@ from skerry.models.hosts import Guest
 from skerry.runtime import Runtime
 
 Key = tuple[str, str]
+RequireVolumes = Callable[[Key, Guest], Awaitable[Sequence[VolumeDisk]]]
 
 PRESS_EVERY_S = 1.0
 CHANGE_WITHIN_S = 60.0
@@ -37,7 +38,15 @@ class Stuck(GuestFailure):
 
 
 class PowerSwitch:
-    def __init__(self, runtime: Runtime, daemon: Daemon, ports: Ports, shutdown_s: float) -> None:
+    def __init__(
+        self,
+        runtime: Runtime,
+        daemon: Daemon,
+        ports: Ports,
+        volumes: RequireVolumes,
+        shutdown_s: float,
+    ) -> None:
+        self._require_volumes = volumes
         self._clock, self._daemon, self._shutdown_s = runtime.clock, daemon, shutdown_s
         self._ports, self._hotplug = ports, Hotplug(runtime, daemon)
         ports.on_enforced = self._hotplug.match
@@ -63,9 +72,11 @@ class PowerSwitch:
         elif guest.power != "stopped":
             is_starting, taps = True, await self._daemon.call(Domains.saved_taps, *key)
         async with self._ports.providing(taps):
+            volumes = await self._require_volumes(key, guest) if is_starting else ()
             if is_starting:
                 guest = await self._ports.require(guest)
-            call = self._begin(key, turns, Domains.set_power, key[0], guest, files, before_running)
+            change = key[0], guest, files, before_running, volumes
+            call = self._begin(key, turns, Domains.set_power, *change)
             call.add_done_callback(lambda _: self._hotplug.forget(guest.server_id))
             await self._finish(call, lambda waited_s: waited_s >= within_s)
 

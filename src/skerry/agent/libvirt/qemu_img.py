@@ -1,5 +1,6 @@
-"""Running qemu-img, within limits, as every disk rests on a tenant's file. Its calls block."""
+"""Running qemu-img, within limits, as every disk rests on a tenant's file."""
 
+import asyncio
 import subprocess
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -20,6 +21,19 @@ def _beginning(output: IO[str]) -> str:
 
 def qemu_img(*arguments: str | Path) -> str:
     return run_qemu_img(*arguments, passes=(0,)).stdout
+
+
+async def convert(*arguments: str | Path) -> None:
+    """It may take long, so it has no limit, and ends if it is cancelled."""
+    command = *QEMU_IMG, "convert", *arguments
+    process = await asyncio.create_subprocess_exec(*command, stderr=asyncio.subprocess.PIPE)
+    try:
+        _, errors = await process.communicate()
+    finally:
+        if process.returncode is None:
+            process.kill()
+    if process.returncode:
+        raise GuestFailure(f"Cannot copy the disk: {errors.decode(errors='replace').strip()}")
 
 
 def run_qemu_img(

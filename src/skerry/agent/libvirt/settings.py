@@ -9,6 +9,8 @@ from msgspec import Meta, Struct
 from skerry.agent.guard.protocol import DEFAULT_SOCKET, LinkName
 from skerry.models.layouts import Alias, PciAddress, Vlan, cpus_in
 
+_Port = Annotated[int, Meta(ge=0, le=65_535)]
+
 
 class LibvirtSettings(
     Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True
@@ -25,7 +27,9 @@ class LibvirtSettings(
     shutdown_s: Annotated[int, Meta(ge=0, le=3600)] = 60
     # Where the site's other hosts reach this one. By default, any port on the way to the site.
     address: str | None = None
-    port: Annotated[int, Meta(ge=0, le=65_535)] = 0
+    port: _Port = 0
+    # The first and the last of the ports on which they reach its copies of volumes. 0 is any.
+    volume_ports: tuple[_Port, _Port] = (0, 0)
     # The address that downloads from the web come from, if it matters.
     source_host: str | None = None
     # This host's end of tenant networks' tunnels. By default, its address on the way to the site.

@@ -23,7 +23,7 @@ from skerry.agent.libvirt.domains import Domains
 from skerry.agent.libvirt.files import GuestFiles
 from skerry.agent.libvirt.held_images import DAMAGED, has_sound_image
 from skerry.agent.libvirt.power import Key
-from skerry.agent.libvirt.qemu_img import QEMU_IMG, qemu_img
+from skerry.agent.libvirt.qemu_img import convert, qemu_img
 from skerry.agent.libvirt.room import Room
 from skerry.images.protocol import PIECE_BYTES
 
@@ -54,19 +54,6 @@ async def read_copy(
             await in_thread(shutil.rmtree, scratch, True)
 
 
-async def _copy_at_rest(files: GuestFiles, copy: Path) -> None:
-    """It may take long, so a delete ends it."""
-    command = *QEMU_IMG, "convert", "-f", "qcow2", "-O", "qcow2", files.disk, copy
-    process = await asyncio.create_subprocess_exec(*command, stderr=asyncio.subprocess.PIPE)
-    try:
-        _, errors = await process.communicate()
-    finally:
-        if process.returncode is None:
-            process.kill()
-    if process.returncode:
-        raise GuestFailure(f"Cannot copy the disk: {errors.decode(errors='replace').strip()}")
-
-
 async def _copy(daemon: Daemon, key: Key, files: GuestFiles, copy: Path) -> None:
     async def ask(work: Callable[..., T], *arguments: object) -> T:
         call = asyncio.ensure_future(daemon.call(work, key[1], *arguments))
@@ -79,7 +66,7 @@ async def _copy(daemon: Daemon, key: Key, files: GuestFiles, copy: Path) -> None
 
     for _ in range(TRIES):
         if not await daemon.call(Domains.has_qemu, *key):
-            return await _copy_at_rest(files, copy)
+            return await convert("-f", "qcow2", "-O", "qcow2", files.disk, copy)
         await ask(_begin, files, copy)
         while (outcome := await ask(_outcome)) is None:
             await asyncio.sleep(LOOK_EVERY_S)

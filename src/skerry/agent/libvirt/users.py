@@ -50,6 +50,12 @@ def admit_to_copy(server_id: str, copy: Path) -> None:
     _allow(copy, user_of(server_id), _READ | _WRITE)
 
 
+def admit_to_socket(server_id: str, socket: Path) -> None:
+    """Let its QEMU connect to DATA/DIRECTORY/SOCKET."""
+    _add_mode(socket.parent, stat.S_IXOTH)
+    _allow(socket, user_of(server_id), _READ | _WRITE)
+
+
 def admit_probe(disk: Path) -> int:
     _add_mode(disk.parent, stat.S_IXOTH)
     _allow(disk, PROBE_USER, _READ | _WRITE)

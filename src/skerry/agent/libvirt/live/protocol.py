@@ -13,7 +13,7 @@ HOLD_S = 2.0
 # Of the other host, or of a QEMU.
 SILENCE_S = 10.0
 
-_Bytes = Annotated[int, Meta(gt=0, lt=1 << 50)]
+_Bytes = Annotated[int, Meta(ge=0, lt=1 << 50)]
 
 
 class Hardware(Struct, frozen=True):
@@ -30,7 +30,7 @@ class Offer(Struct, frozen=True):
     hardware: Hardware
     image: Sha256
     image_format: Literal["raw", "qcow2"]
-    # By their files' names, in the order of their lanes.
+    # By their files' names, in the order of their lanes. A root that the guest lacks has no lane.
     disks: dict[Literal["disk.qcow2", "ephemeral.qcow2", "swap.qcow2"], _Bytes]
     config_drive: bytes
 

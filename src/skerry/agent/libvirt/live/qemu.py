@@ -6,6 +6,7 @@ libvirt's migration would have one host call the other's daemon, which is as goo
 import json
 import socket
 import time
+from collections.abc import Sequence
 from contextlib import suppress
 from typing import Any
 from xml.etree import ElementTree
@@ -15,7 +16,7 @@ import libvirt
 import libvirt_qemu
 
 from skerry.agent.driver import GuestFailure
-from skerry.agent.libvirt.domains import Domains
+from skerry.agent.libvirt.domains import Domains, VolumeDisk
 from skerry.agent.libvirt.files import GuestFiles
 from skerry.agent.libvirt.live.protocol import SILENCE_S, Hardware
 from skerry.agent.libvirt.power import Key
@@ -54,9 +55,10 @@ class Monitor:
         return {"type": "fd", "str": name}
 
     def disks(self) -> list[str]:
-        """The nodes of those that the guest can write, in the order of their devices."""
+        """The nodes of its own files that the guest can write, in the order of their devices."""
         found = sorted(self("query-block"), key=lambda disk: disk["qdev"])
-        return [disk["inserted"]["node-name"] for disk in found if not disk["inserted"]["ro"]]
+        own = (disk["inserted"] for disk in found if not _is_volume(disk))
+        return [node["node-name"] for node in own if not node["ro"]]
 
     def mirrors(self) -> list[Any]:
         return [job for job in self("query-jobs") if job["id"].startswith(_MIRROR)]
@@ -89,6 +91,22 @@ class Monitor:
                 self("blockdev-del", node_name=name)
 
 
+def release(domains: Domains, key: Key) -> bool:
+    """Resume a guest that only its volumes have paused. Returns whether it was one."""
+    if not domains.has_qemu(*key):
+        return False
+    qemu = Monitor(domains, key)
+    if is_held := qemu("query-status")["status"] == "io-error" and all(
+        _is_volume(disk) or disk.get("io-status", "ok") == "ok" for disk in qemu("query-block")
+    ):
+        qemu("cont")
+    return is_held
+
+
+def _is_volume(disk: Any) -> bool:
+    return bool(disk["inserted"]["file"].startswith("nbd"))
+
+
 # At the source.
 
 
@@ -116,6 +134,7 @@ def mirror_disks(domains: Domains, key: Key, lanes: list[socket.socket]) -> None
 
 
 def are_mirrored(domains: Domains, key: Key) -> bool:
+    release(domains, key)
     jobs = (qemu := Monitor(domains, key)).mirrors()
     if len(jobs) < len(qemu.disks()) or any(job["status"] == "concluded" for job in jobs):
         cause = next((job["error"] for job in jobs if "error" in job), "its copy has ended")
@@ -132,7 +151,12 @@ def send_memory(domains: Domains, key: Key, lane: socket.socket) -> None:
 
 
 def has_stopped(domains: Domains, key: Key) -> bool:
-    return Monitor(domains, key).migration() == "pre-switchover"
+    """QEMU refuses to resume a guest that it has stopped for the last pass."""
+    if Monitor(domains, key).migration() == "pre-switchover":
+        return True
+    with suppress(GuestFailure):
+        release(domains, key)
+    return False
 
 
 def send_the_rest(domains: Domains, key: Key) -> None:
@@ -187,13 +211,14 @@ def await_guest(
     host: str,
     guest: Guest,
     files: GuestFiles,
+    volumes: Sequence[VolumeDisk],
     hardware: Hardware,
     sockets: tuple[socket.socket, socket.socket],
 ) -> None:
     """This host writes the domain itself. The sockets are the memory's, and the disks' listener."""
     if domains.own(host, guest.server_id) is None and domains.find(guest.server_id):
         raise GuestFailure("A domain that is not this host's has the server's id.")
-    xml = ElementTree.fromstring(domains.guest_xml(host, guest, files))
+    xml = ElementTree.fromstring(domains.guest_xml(host, guest, files, volumes))
     if (devices := _devices(xml)).keys() != hardware.slots.keys():
         cause = "The guest has other NICs or disks than its server. Reboot it first."
         raise GuestFailure(cause, is_guests_fault=True)

@@ -2,27 +2,29 @@
 
 import asyncio
 import socket
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import AsyncExitStack, asynccontextmanager
 from functools import partial
 
 from skerry.agent.driver import GuestFailure
 from skerry.agent.libvirt.daemon import Daemon
+from skerry.agent.libvirt.domains import VolumeDisk
 from skerry.agent.libvirt.files import GuestFiles
 from skerry.agent.libvirt.live import lanes, protocol, qemu
 from skerry.agent.libvirt.live.protocol import HOLD_S, SILENCE_S, Lane, Offer
-from skerry.agent.libvirt.neighbours import Neighbours
+from skerry.agent.libvirt.neighbours import line_to
 from skerry.agent.libvirt.power import Key
 from skerry.compute.agents.protocol import Neighbour
 from skerry.models.hosts import Guest
 from skerry.net.direct import Line
+from skerry.net.rpc import Rpc
 from skerry.runtime.errors import SkerryError
 from skerry.runtime.socket_paths import short_path
 
 
 class Receiving:
-    def __init__(self, daemon: Daemon, neighbours: Neighbours, sender: Neighbour, key: Key) -> None:
-        self._daemon, self._neighbours, self._sender, self._key = daemon, neighbours, sender, key
+    def __init__(self, daemon: Daemon, rpc: Rpc, sender: Neighbour, key: Key) -> None:
+        self._daemon, self._rpc, self._sender, self._key = daemon, rpc, sender, key
         self._there = sender.host, key[1]
 
     async def offer(self) -> Offer:
@@ -32,12 +34,17 @@ class Receiving:
         return offer
 
     async def fetch(
-        self, guest: Guest, files: GuestFiles, offer: Offer, require_wanted: Callable[[], None]
+        self,
+        guest: Guest,
+        files: GuestFiles,
+        volumes: Sequence[VolumeDisk],
+        offer: Offer,
+        require_wanted: Callable[[], None],
     ) -> None:
         """Into those files, which are blank."""
         call = self._daemon.call
         async with AsyncExitStack() as held:
-            ends = await self._start_qemu(held, guest, files, offer)
+            ends = await self._start_qemu(held, guest, files, volumes, offer)
             line = await held.enter_async_context(self._line())
             ticket = await line.call(protocol.BEGIN, self._there, SILENCE_S)
             relays = [
@@ -62,7 +69,12 @@ class Receiving:
             raise GuestFailure("The QEMU that was to take the guest does not answer.") from None
 
     async def _start_qemu(
-        self, held: AsyncExitStack, guest: Guest, files: GuestFiles, offer: Offer
+        self,
+        held: AsyncExitStack,
+        guest: Guest,
+        files: GuestFiles,
+        volumes: Sequence[VolumeDisk],
+        offer: Offer,
     ) -> list[lanes.End]:
         memory, theirs = await lanes.pair(held)
         ends, path = [memory], files.directory / "disks.sock"
@@ -70,9 +82,9 @@ class Receiving:
             with theirs, socket.socket(socket.AF_UNIX) as listener, short_path(path) as short:
                 listener.bind(short)
                 listener.listen()
-                starting = self._key[0], guest, files, offer.hardware, (theirs, listener)
+                starting = self._key[0], guest, files, volumes, offer.hardware, (theirs, listener)
                 await self._daemon.call(qemu.await_guest, *starting)
-                for _ in offer.disks:
+                for _ in range(len(offer.disks) - (not guest.image_id)):
                     (own := held.enter_context(socket.socket(socket.AF_UNIX))).connect(short)
                     ends.append(await lanes.End.of(own, held))
             path.unlink()
@@ -83,7 +95,7 @@ class Receiving:
     @asynccontextmanager
     async def _line(self) -> AsyncIterator[Line]:
         try:
-            async with self._neighbours.line_to(self._sender) as line:
+            async with line_to(self._rpc, self._sender) as line:
                 yield line
         except SkerryError as error:
             raise GuestFailure(f"Cannot move the guest live: {error}", True) from None

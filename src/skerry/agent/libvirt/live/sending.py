@@ -145,9 +145,8 @@ class Sending:
     async def _carry_out(self, transfer: _Transfer, held: AsyncExitStack) -> None:
         key, call = transfer.key, self._daemon.call
         shape, files = self._guests[key].shape, self._files(key)
-        memory, *disks = pairs = [
-            await lanes.pair(held) for _ in range(2 + len(files.more_disks()))
-        ]
+        count = 1 + bool(self._guests[key].image_id) + len(files.more_disks())
+        memory, *disks = pairs = [await lanes.pair(held) for _ in range(count)]
         transfer.ends = [end for end, _ in pairs]
         transfer.is_open.set()
         # Its memory may have to cross several times.

@@ -19,6 +19,7 @@ from skerry.agent.libvirt.neighbours import Neighbours
 from skerry.agent.libvirt.ports import Ports
 from skerry.agent.libvirt.power import Key, PowerSwitch
 from skerry.agent.libvirt.records import Records
+from skerry.agent.libvirt.volumes.volumes import Volumes
 from skerry.compute.agents.protocol import Blueprint, ImageSource
 from skerry.models.hosts import Guest
 from skerry.models.operations import DEPART, RECEIVE, STAY, TAKE_OVER
@@ -42,14 +43,11 @@ class LiveSteps:
         records: Records,
         files: Callable[[Key], GuestFiles],
         run_alone: RunAlone,
+        volumes: Volumes,
     ) -> None:
-        self._daemon, self._neighbours, self._cache, self._ports = daemon, neighbours, cache, ports
-        self._power, self._records, self._guests, self._files = (
-            power,
-            records,
-            records.guests,
-            files,
-        )
+        self._rpc, self._daemon, self._cache, self._ports = rpc, daemon, cache, ports
+        self._power, self._records, self._guests = power, records, records.guests
+        self._files, self._volumes = files, volumes
         self.sending = Sending(rpc, daemon, neighbours, records, files, run_alone)
         ports.arriving |= {
             key[1] for key, each in self._guests.items() if each.operation is RECEIVE
@@ -62,7 +60,7 @@ class LiveSteps:
             return partial(steps[wanted.operation], key, wanted)
         if plan.comes_from is None or key in self._guests:
             raise GuestFailure("The guest's host cannot send it.", is_guests_fault=True)
-        receiving = Receiving(self._daemon, self._neighbours, plan.comes_from, key)
+        receiving = Receiving(self._daemon, self._rpc, plan.comes_from, key)
         offer, files = await receiving.offer(), self._files(key)
         source = ImageSource("", offer.image, "", (plan.comes_from,))
         image = await held.enter_async_context(self._cache.holding(source))
@@ -75,7 +73,8 @@ class LiveSteps:
             await in_thread(files.make_blank, image, offer.image_format, sizes, offer.config_drive)
             guest = await self._ports.require(wanted)
             require_wanted()
-            await receiving.fetch(guest, files, offer, require_wanted)
+            async with self._volumes.standing_in(key) as volumes:
+                await receiving.fetch(guest, files, volumes, offer, require_wanted)
             await self._note(key, wanted)
 
         return receive
@@ -113,4 +112,6 @@ class LiveSteps:
         if found.operation is DEPART:
             await self._power.set(key, wanted, self._files(key), before_running)
         power = await self._daemon.call(Domains.power, *key) or found.power
+        if power == "paused" and await self._daemon.call(qemu.release, key):
+            power = "running"
         await self._records.store_step(key, replace(wanted, power=power))

@@ -1,0 +1,181 @@
+"""A real guest counts on a volume for a client, while what keeps its copies fails."""
+
+import base64
+import filecmp
+import os
+import re
+import signal
+from contextlib import ExitStack, suppress
+
+import pytest
+
+from skerry.lab.catalog import BOOTABLE_IMAGE
+from skerry.lab.client import SERVERS
+from tests.agent.machines import need_networks, need_real_guests
+from tests.lab.guests import SITE
+from tests.lab.test_live_migration import COUNTS, Counter, strike_at_each_stage
+from tests.lab.test_real_moves import AGENTS, FIRST, SECOND, Hosts
+from tests.lab.waiting import eventually
+
+pytestmark = pytest.mark.slow
+
+VOLUMES = "/volume/v3/volumes"
+COUNT_AT = 131072 * 512
+# Whenever the disk with that serial changes, it says its size and first word, and writes another.
+WATCHES = """#!/bin/sh
+while usleep 200000; do
+    disk=$(grep -l '^{serial}' /sys/block/vd*/serial | cut -d/ -f4)
+    size=$(cat /sys/block/$disk/size 2>/dev/null)
+    [ "$size" != "$last" ] || continue
+    last=$size n=$((n + 1))
+    [ -n "$size" ] || {{ echo "$n: no disk."; continue; }}
+    word=$(dd if=/dev/$disk bs=512 count=1 2>/dev/null | tr -d '\\0')
+    echo word-$n | dd of=/dev/$disk bs=512 conv=sync,fsync 2>/dev/null
+    echo "$n: $((size / 2097152)) GB with '$word'."
+done &
+"""
+
+
+class WithVolume(Hosts):
+    volume_id = ""
+
+    def volume(self):
+        return self.admin.get(f"{VOLUMES}/{self.volume_id}").expect(200).json["volume"]
+
+    def await_status(self, status):
+        eventually(lambda: self.volume()["status"] == status)
+
+    def current(self):
+        return set(self.volume()["os-vol-host-attr:host"].partition("#")[2].split(","))
+
+    def kept_on(self, host):
+        return self.lab.folder.data_dir(AGENTS[host]) / "volumes" / host / self.volume_id
+
+    def daemon(self, host, kind):
+        with suppress(OSError, ValueError):
+            return int((self.kept_on(host) / kind / "pid").read_text())
+        return None
+
+
+class Rooted(WithVolume, Counter):
+    """It boots from its volume."""
+
+    def boot_counter(self):
+        root = {"source_type": "image", "uuid": BOOTABLE_IMAGE, "volume_size": 1, "boot_index": 0}
+        server = {"name": "vm", "flavorRef": "42", "imageRef": "", "availability_zone": SITE}
+        server["block_device_mapping_v2"] = [root | {"destination_type": "volume"}]
+        server["user_data"] = base64.b64encode(COUNTS.encode()).decode()
+        made = self.tenant.at(SITE).send("POST", SERVERS, {"server": server}).expect(202)
+        server_id = made.json["server"]["id"]
+        self.wait_for(server_id, "ACTIVE", "boot 1")
+        (attached,) = self.show(server_id)["os-extended-volumes:volumes_attached"]
+        self.volume_id = attached["id"]
+        return server_id
+
+    def other_host(self):
+        return FIRST if self.host_of(self.id) == SECOND else SECOND
+
+    def has_every_count(self, host):
+        told = int(self.answers()[-1][2])
+        with (self.kept_on(host) / "data.raw").open("rb") as file:
+            return int(os.pread(file.fileno(), 512, COUNT_AT).rstrip(b"\0")) >= told
+
+    def mends(self):
+        self.goes_on()
+        eventually(lambda: self.current() == set(AGENTS))
+        self.goes_on()
+        assert all(map(self.has_every_count, AGENTS))
+
+    def boots(self):
+        return len({boot for _, boot, _ in self.answers()})
+
+    def copies_are_alike(self):
+        self.act(self.id, "pause").expect(202)
+        self.wait_for(self.id, "PAUSED")
+        return filecmp.cmp(*(self.kept_on(host) / "data.raw" for host in AGENTS), shallow=False)
+
+
+@pytest.fixture
+def make(make_real_fleet):
+    need_real_guests(), need_networks()
+    with ExitStack() as stack:
+        fleet = make_real_fleet(sites=1, hosts=2, driver="libvirt")
+        yield lambda kind, *more: kind(fleet, stack, *more)
+
+
+def test_a_volume_is_attached_grown_detached_and_erased(make):
+    hosts = make(WithVolume)
+    send = hosts.tenant.at(SITE).send
+    made = send("POST", VOLUMES, {"volume": {"size": 1, "availability_zone": SITE}}).expect(202)
+    hosts.volume_id = volume_id = made.json["volume"]["id"]
+    hosts.await_status("available")
+    server_id = hosts.boot(WATCHES.format(serial=volume_id[:20]))
+    attachments = f"{SERVERS}/{server_id}/os-volume_attachments"
+
+    def attach():
+        send("POST", attachments, {"volumeAttachment": {"volumeId": volume_id}}).expect(200)
+
+    def sees(line, status):
+        hosts.await_status(status)
+        hosts.wait_for(server_id, "ACTIVE", line)
+
+    attach(), sees("1: 1 GB with ''.", "in-use")
+    send("POST", f"{VOLUMES}/{volume_id}/action", {"os-extend": {"new_size": 2}}).expect(202)
+    sees("2: 2 GB with 'word-1'.", "in-use")
+    send("DELETE", f"{attachments}/{volume_id}").expect(202)
+    sees("3: no disk.", "available")
+    assert not any(hosts.daemon(host, kind) for host in AGENTS for kind in ("copy", "front"))
+    attach(), sees("4: 2 GB with 'word-2'.", "in-use")
+    hosts.admin.send("POST", f"{SERVERS}/{server_id}/action", {"migrate": None}).expect(202)
+    hosts.wait_for(server_id, "VERIFY_RESIZE", "1: 2 GB with 'word-4'.")
+    hosts.tenant.delete(SITE, server_id)
+    hosts.await_status("available")
+    logs = "".join(hosts.lab.folder.log(agent).read_text() for agent in AGENTS.values())
+    assert not re.search(f"volume {volume_id}:.*", logs)
+    send("DELETE", f"{VOLUMES}/{volume_id}").expect(202)
+    eventually(lambda: not any(hosts.kept_on(host).exists() for host in AGENTS))
+
+
+def test_no_daemon_or_host_takes_a_synced_write_with_it(make, tmp_path):
+    guest = make(Rooted, tmp_path)
+    own, other = guest.host_of(guest.id), guest.other_host()
+    daemons = [guest.daemon(own, "front"), guest.daemon(other, "copy")]
+    for agent in AGENTS.values():
+        guest.lab.kill(agent), guest.goes_on(), guest.lab.start(agent)
+    guest.mends()
+    assert daemons == [guest.daemon(own, "front"), guest.daemon(other, "copy")]
+    for host, kind, blow in (
+        (own, "front", signal.SIGKILL),
+        (own, "copy", signal.SIGKILL),
+        (other, "copy", signal.SIGSTOP),
+    ):
+        os.kill(guest.daemon(host, kind), blow)
+        guest.mends()
+    assert guest.boots() == 1
+
+    guest.lab.kill(own)
+    assert guest.has_every_count(other)
+    eventually(lambda: guest.desk.attempt("host", "fence", own, "--yes").returncode == 0)
+    guest.desk.run("host", "evacuate", own, "--yes")
+    guest.goes_on()
+    assert (guest.host_of(guest.id), guest.current(), guest.boots()) == (other, {other}, 2)
+    guest.lab.start(own)
+    guest.desk.run("host", "unfence", own)
+    guest.mends()
+    assert guest.running_on(guest.id) == [other]
+    assert guest.copies_are_alike()
+
+
+def test_a_live_migration_takes_it_along_whenever_its_front_dies(make, tmp_path):
+    guest = make(Rooted, tmp_path)
+    _, target = guest.migrate()
+    assert guest.settle() == target and guest.current() == set(AGENTS)
+
+    def strike(*ends):
+        for pid in filter(None, (guest.daemon(host, "front") for host in ends)):
+            with suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+
+    assert len(strike_at_each_stage(guest, strike)) == 1
+    guest.mends()
+    assert guest.copies_are_alike()
