@@ -20,6 +20,11 @@ from skerry.agent.driver import GuestFailure
 PROGRAM = "qemu-storage-daemon"
 ANSWER_WITHIN_S, LOOK_EVERY_S = 3.0, 0.001
 _SCRIPT = f'echo $$ >pid; exec {PROGRAM} --chardev pipe,id=q,path=qmp --monitor q "$@" >errors 2>&1'
+# GnuTLS would choose ChaCha20, which is several times slower on a server's CPU.
+_SERVER_TLS = (
+    "tls-creds-psk,id=tls,dir=.,endpoint=server,"
+    "priority=NORMAL:-VERS-ALL:+VERS-TLS1.3:-CIPHER-ALL:+AES-128-GCM"
+)
 # RFC 7919's ffdhe2048. QEMU would spend seconds on making a group of its own.
 _DH_GROUP = """-----BEGIN DH PARAMETERS-----
 MIIBCAKCAQEA//////////+t+FRYortKmq/cViAnPTzx2LnFg84tNpWp4TZBFGQz
@@ -48,7 +53,7 @@ class StorageDaemon:
         self._said.touch()
         options = ["--nbd-server", f"addr.type=fd,addr.str={listener.fileno()}"]
         if listener.family != socket.AF_UNIX:
-            options = ["--object", "tls-creds-psk,id=tls,dir=.,endpoint=server", *options]
+            options = ["--object", _SERVER_TLS, *options]
             options[-1] += ",tls-creds=tls"
         with self._pid.open("w") as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)  # The daemon inherits it, and holds it until it ends.
