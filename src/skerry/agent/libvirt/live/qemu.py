@@ -147,6 +147,8 @@ def send_memory(domains: Domains, key: Key, lane: socket.socket) -> None:
     _set_capabilities(qemu, True)
     qemu("migrate-set-parameters", downtime_limit=LAST_PASS_MS, max_bandwidth=1 << 40)
     qemu.give("skerry-memory", lane)
+    if _misses_writes(domains):
+        qemu("stop")
     qemu("migrate", uri="fd:skerry-memory")
 
 
@@ -154,9 +156,15 @@ def has_stopped(domains: Domains, key: Key) -> bool:
     """QEMU refuses to resume a guest that it has stopped for the last pass."""
     if Monitor(domains, key).migration() == "pre-switchover":
         return True
-    with suppress(GuestFailure):
-        release(domains, key)
+    if not _misses_writes(domains):
+        with suppress(GuestFailure):
+            release(domains, key)
     return False
+
+
+def _misses_writes(domains: Domains) -> bool:
+    """Then the guest must not run while it is sent (journal/bugs/emulated-guest-lost-memory.md)."""
+    return domains.kind != "kvm" and domains.connection.getVersion() < 9_000_000
 
 
 def send_the_rest(domains: Domains, key: Key) -> None:
@@ -183,7 +191,7 @@ def call_back(domains: Domains, key: Key) -> None:
     while qemu("query-migrate").get("status") not in _ENDED and time.monotonic() < deadline:
         qemu("migrate_cancel")
         time.sleep(LOOK_EVERY_S)
-    if qemu("query-status")["status"] == "postmigrate":
+    if qemu("query-status")["status"] in ("postmigrate", "paused"):
         qemu.domain.resume()
     qemu.drop_mirrors()
     _set_capabilities(qemu, False)
