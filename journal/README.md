@@ -102,6 +102,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [The serial console](design/serial-console.md)
 - [A live guest arrives paused, and its site chooses the copy](design/live-migration.md)
 - [A site chooses a volume's copies, and its hosts follow orders](design/volumes.md)
+- [A volume's front is a quorum, and any fault ends its session](design/volume-copies.md)
 - [Keeping guests apart](design/isolation.md)
 - [Tenants' networks](design/tenant-networks.md)
 - [A tenant's network at many sites](design/networks-at-many-sites.md)

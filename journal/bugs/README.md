@@ -579,3 +579,4 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A healed site never asked the trustees](healed-site-never-asked-trustees.md)
 - [A retirement and a region await each other](retirement-and-region-await-each-other.md)
 - [A healed site kept a peer that had left](healed-site-kept-a-departed-peer.md)
+- [A live migration lost an emulated guest's writes to memory](emulated-guest-lost-memory.md)

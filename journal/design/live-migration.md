@@ -51,6 +51,14 @@ The alternatives were reasoned about, and not built.
 A tester restored sites in the middle of moves, and six guests of 24 stayed paused. A restored site dropped every step that was under way, even after a whole replay. A live migration now goes on.
 The simulator had shown two such pairs at rest. I took them for the checker's mistake, since neither copy ran.
 
+Those pauses were measured before it was found that [QEMU 7.2 loses an emulated guest's writes](../bugs/emulated-guest-lost-memory.md). Such a guest is now stopped first, so they show only what a host with KVM or QEMU 9.0 would do.
+
+## What crosses, as a second reader found it
+
+A target can make five calls of its source, and only while the site names it as that guest's target. None reaches libvirt. They give a machine type and PCI slots, which are checked against patterns and ranges and set as XML attributes,
+disks' names from a fixed list, and bytes for the two QEMUs, each of which runs as the guest's own user. The target's NBD server listens on a socket that is unlinked once the agent has connected.
+So a hostile peer can attack that guest's QEMU, which the guest itself can too. The source makes no call of the target.
+
 ## What is left
 
 - One piece of 1 MB is in flight in each direction. The large guest's 2,000 MB crossed at about 125 MB a second, so a guest that dirties memory faster is slowed down.

@@ -155,7 +155,10 @@ class Volumes:
                     if key in self._guests and self._guests[key].power == "running":
                         await self._daemon.call(qemu.release, key)
 
-        await self._run_alone(key, attempt)
+        # A request that failed as the connection came back may pause the guest after the first.
+        for pause_s in 0, 0.02, 0.1:
+            await asyncio.sleep(pause_s)
+            await self._run_alone(key, attempt)
         while not is_done:
             await asyncio.sleep(5 * RETRY_S)
             await self._run_alone(key, attempt)
