@@ -169,6 +169,10 @@ class Domains:
     def has_qemu(self, _host: str, server_id: str) -> bool:
         return self.powers.get(server_id) in ("running", "paused")
 
+    def release(self, _key: tuple[str, str]) -> bool:
+        """The model's guests have no volumes."""
+        return False
+
     def saved_taps(self, _host: str, _server_id: str) -> frozenset[str]:
         return frozenset()
 
@@ -189,7 +193,7 @@ class Domains:
         self.powers.pop(server_id, None)
 
     def set_power(
-        self, host: str, guest: Guest, _files: Files, before_running: Callable[[], None]
+        self, host: str, guest: Guest, _files: Files, before_running: Callable[[], None], _: object
     ) -> None:
         server_id = guest.server_id
         if guest.power == "stopped":

@@ -16,14 +16,14 @@ class Guests:
         self.lab, self.admin, self.tenant = fleet.lab, fleet.admin, fleet.new_tenant("guests")
         self.directory = self.lab.folder.data_dir(AGENT) / "guests" / "site-001-host-01"
 
-    def launch(self, user_data="", image=BOOTABLE_IMAGE, site=SITE, flavor="42"):
+    def launch(self, user_data="", image=BOOTABLE_IMAGE, site=SITE, flavor="42", **fields):
         server = {"name": "vm", "flavorRef": flavor, "imageRef": image, "availability_zone": site}
         server["user_data"] = base64.b64encode(user_data.encode()).decode()
-        reply = self.tenant.at(SITE).send("POST", SERVERS, {"server": server})
+        reply = self.tenant.at(SITE).send("POST", SERVERS, {"server": server | fields})
         return reply.expect(202).json["server"]["id"]
 
-    def boot(self, user_data=""):
-        server_id = self.launch(user_data)
+    def boot(self, user_data="", **fields):
+        server_id = self.launch(user_data, **fields)
         self.wait_for(server_id, "ACTIVE", "boot 1")
         return server_id
 

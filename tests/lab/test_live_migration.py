@@ -5,6 +5,7 @@ import subprocess
 import sys
 import time
 from contextlib import ExitStack, suppress
+from functools import partial
 from itertools import pairwise
 
 import psutil
@@ -18,13 +19,18 @@ from tests.lab.waiting import PATIENCE_S, eventually
 
 pytestmark = pytest.mark.slow
 
-# It answers each line with its boot's id and the next number, once that is synced.
+# It answers each line with its boot's id and the next number, once that is synced. With a volume,
+# it counts on both disks, and goes on from the lower.
 COUNTS = """#!/bin/sh
 cat > /count <<'END'
 #!/bin/sh
 while read -r _; do
-    n=$(dd if=/dev/vda bs=512 skip=131072 count=1 2>/dev/null | tr -d '\\0')
-    printf $((n + 1)) | dd of=/dev/vda bs=512 seek=131072 conv=sync,fsync 2>/dev/null
+    n=$(for disk in /dev/vd[ac]; do
+        echo $(($(dd if=$disk bs=512 skip=131072 count=1 2>/dev/null | tr -d '\\0') + 0))
+    done | sort -n | head -n 1)
+    for disk in /dev/vd[ac]; do
+        printf $((n + 1)) | dd of=$disk bs=512 seek=131072 conv=sync,fsync 2>/dev/null
+    done
     echo "$(cat /proc/sys/kernel/random/boot_id) $((n + 1))"
 done
 END
@@ -47,9 +53,9 @@ for connection in itertools.count():
 
 
 class Counter(Hosts):
-    def __init__(self, fleet, stack, scratch):
+    def __init__(self, fleet, stack, scratch, **fields):
         super().__init__(fleet, stack)
-        self.id, self._answers = self.boot_counter(), scratch / "answers"
+        self.id, self._answers = self.boot(COUNTS, **fields), scratch / "answers"
         self.act(self.id, "addSecurityGroup", {"name": "skerry-open"}).expect(202)
         address = self.show(self.id)["addresses"][SITE][0]["addr"]
         inside = "nsenter", "--net", "--target", str(self.lab.processes(f"{SITE}/switch")[0].pid)
@@ -57,9 +63,6 @@ class Counter(Hosts):
         client = subprocess.Popen([*inside, sys.executable, "-c", ASKS, address], stdout=output)
         stack.callback(stack.enter_context(client).kill)
         self.goes_on()
-
-    def boot_counter(self):
-        return self.boot(COUNTS)
 
     def answers(self):
         """Each one's connection, boot and number."""
@@ -95,13 +98,20 @@ class Counter(Hosts):
 
 
 @pytest.fixture
-def guest(make_real_fleet, tmp_path):
+def make_guest(make_real_fleet, tmp_path):
     need_real_guests(), need_networks()
     with ExitStack() as stack:
-        yield Counter(make_real_fleet(sites=1, hosts=2, driver="libvirt"), stack, tmp_path)
+        yield partial(Counter, make_real_fleet(sites=1, hosts=2, driver="libvirt"), stack, tmp_path)
 
 
-def test_it_keeps_its_connection_there_and_back_and_can_still_be_suspended(guest):
+@pytest.fixture
+def guest(make_guest):
+    volume = {"source_type": "blank", "destination_type": "volume", "volume_size": 1}
+    return make_guest(block_device_mapping_v2=[volume])
+
+
+def test_it_keeps_its_connection_there_and_back_and_can_still_be_suspended(make_guest):
+    guest = make_guest()
     for _ in range(3):
         source = guest.host_of(guest.id)
         guest.desk.run("host", "drain", source, "--live")

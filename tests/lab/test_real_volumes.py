@@ -1,6 +1,5 @@
 """A real guest counts on a volume for a client, while what keeps its copies fails."""
 
-import base64
 import filecmp
 import os
 import re
@@ -13,7 +12,7 @@ from skerry.lab.catalog import BOOTABLE_IMAGE
 from skerry.lab.client import SERVERS
 from tests.agent.machines import need_networks, need_real_guests
 from tests.lab.guests import SITE
-from tests.lab.test_live_migration import COUNTS, Counter, strike_at_each_stage
+from tests.lab.test_live_migration import Counter, strike_at_each_stage
 from tests.lab.test_real_moves import AGENTS, FIRST, SECOND, Hosts
 from tests.lab.waiting import eventually
 
@@ -60,17 +59,14 @@ class WithVolume(Hosts):
 class Rooted(WithVolume, Counter):
     """It boots from its volume."""
 
-    def boot_counter(self):
+    def __init__(self, fleet, stack, scratch):
+        flavor = {"id": "diskless", "name": "diskless", "vcpus": 1, "ram": 128, "disk": 0}
+        fleet.admin.send("POST", "/compute/v2.1/flavors", {"flavor": flavor}).expect(200)
         root = {"source_type": "image", "uuid": BOOTABLE_IMAGE, "volume_size": 1, "boot_index": 0}
-        server = {"name": "vm", "flavorRef": "42", "imageRef": "", "availability_zone": SITE}
-        server["block_device_mapping_v2"] = [root | {"destination_type": "volume"}]
-        server["user_data"] = base64.b64encode(COUNTS.encode()).decode()
-        made = self.tenant.at(SITE).send("POST", SERVERS, {"server": server}).expect(202)
-        server_id = made.json["server"]["id"]
-        self.wait_for(server_id, "ACTIVE", "boot 1")
-        (attached,) = self.show(server_id)["os-extended-volumes:volumes_attached"]
+        disks = {"block_device_mapping_v2": [root | {"destination_type": "volume"}]}
+        super().__init__(fleet, stack, scratch, image="", flavor="diskless", **disks)
+        (attached,) = self.show(self.id)["os-extended-volumes:volumes_attached"]
         self.volume_id = attached["id"]
-        return server_id
 
     def other_host(self):
         return FIRST if self.host_of(self.id) == SECOND else SECOND

@@ -28,6 +28,8 @@ CHANGE_WITHIN_S = 60.0
 LEAST_MB_PER_S = 10
 # A call to a frozen QEMU holds one of the daemon's 20 workers, and cutting power needs one too.
 MAX_PRESSES, MAX_CHANGES = 8, 6
+# QEMU does not start if it opens a volume between two sessions, as at the end of a rebuild.
+TRIES_WITH_VOLUMES = 4
 # A guest whose press has taken so long loses its power early, if another waits to be pressed.
 GIVE_WAY_AFTER_S = 5.0
 
@@ -72,13 +74,18 @@ class PowerSwitch:
         elif guest.power != "stopped":
             is_starting, taps = True, await self._daemon.call(Domains.saved_taps, *key)
         async with self._ports.providing(taps):
-            volumes = await self._require_volumes(key, guest) if is_starting else ()
-            if is_starting:
-                guest = await self._ports.require(guest)
-            change = key[0], guest, files, before_running, volumes
-            call = self._begin(key, turns, Domains.set_power, *change)
-            call.add_done_callback(lambda _: self._hotplug.forget(guest.server_id))
-            await self._finish(call, lambda waited_s: waited_s >= within_s)
+            for tries_left in reversed(range(TRIES_WITH_VOLUMES)):
+                volumes = await self._require_volumes(key, guest) if is_starting else ()
+                ready = await self._ports.require(guest) if is_starting else guest
+                change = key[0], ready, files, before_running, volumes
+                call = self._begin(key, turns, Domains.set_power, *change)
+                call.add_done_callback(lambda _: self._hotplug.forget(guest.server_id))
+                try:
+                    return await self._finish(call, lambda waited_s: waited_s >= within_s)
+                except GuestFailure:
+                    may_repeat = volumes and tries_left and call.done()
+                    if not may_repeat or await self._daemon.call(Domains.has_qemu, *key):
+                        raise
 
     async def shut_down(self, key: Key, is_wanted: Callable[[], bool]) -> None:
         """The button is pressed again and again, as a guest that is still booting ignores it.

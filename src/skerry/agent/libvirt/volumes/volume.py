@@ -96,6 +96,14 @@ class Volume:
         own = {self.order.host: self._machine.address}
         return self.state.order.addresses | self.order.addresses | own
 
+    @property
+    def error(self) -> str | None:
+        return self._reported.error
+
+    @property
+    def is_filling(self) -> bool:
+        return "fill" in self._tasks
+
     def disk_for(self, server_id: str) -> VolumeDisk:
         order = self.order
         size = order.size_gb << 30

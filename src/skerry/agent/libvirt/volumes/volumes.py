@@ -114,12 +114,13 @@ class Volumes:
     async def require(self, key: Key, guest: Guest) -> tuple[VolumeDisk, ...]:
         """Returns once the guest may start with those."""
         deadline = (now := self._now)() + SERVED_WITHIN_S
-        while waiting := [each.order for each in self._of(key) if not each.serves(key[1])]:
-            if any(order.is_new for order in waiting):
+        while waiting := [each for each in self._of(key) if not each.serves(key[1])]:
+            first = waiting[0]
+            if first.is_filling:
                 deadline = now() + SERVED_WITHIN_S
-            elif now() > deadline:
-                cause = f"No current copy of volume {waiting[0].volume_id} can be used."
-                raise GuestFailure(cause, is_guests_fault=True)
+            if (first.order.is_new and first.error) or now() > deadline:
+                cause = first.error or "None of its current copies answers."
+                raise GuestFailure(f"Cannot use volume {first.order.volume_id}. {cause}", True)
             await asyncio.sleep(10 * LOOK_EVERY_S)
         found = tuple(each.disk_for(key[1]) for each in self._of(key))
         if not (guest.image_id or any(disk.device == ROOT_DEVICE for disk in found)):
