@@ -2,6 +2,8 @@
 
 from unittest.mock import patch
 
+import pytest
+
 from skerry.directory.copy import Copy
 from skerry.networks import confirming
 from skerry.networks.copier import Copier
@@ -20,9 +22,10 @@ def test_an_edit_is_confirmed_and_shown_with_no_further_reading(fleet, neutron):
     assert not catch_up.called
 
 
-def test_an_edit_whose_confirmation_brings_no_log_is_shown_all_the_same(fleet, neutron):
+@pytest.mark.parametrize("limit", ["MAX_LOG_BYTES", "MAX_LOG_ENTRIES"])
+def test_an_edit_whose_confirmation_brings_no_log_is_shown_all_the_same(fleet, neutron, limit):
     far = neutron.at(FAR)
-    with patch.object(confirming, "MAX_LOG_BYTES", 0):
+    with patch.object(confirming, limit, 0):
         group = far.make("security_group", name="web")
     assert group["id"] in far.ids("security_group")
 

@@ -8,6 +8,7 @@ took three in turn. If anything is amiss, the endpoint confirms it as any change
 import asyncio
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from itertools import islice
 
 from skerry.directory import log, project_region, sweeping
 from skerry.directory.copy import Copy
@@ -26,7 +27,7 @@ from skerry.runtime.errors import Elsewhere, SkerryError
 AWAIT_S = 1.0
 EDITS_KEPT = 1000
 # A site that lacks more reads the log once for all its edits.
-MAX_LOG_BYTES = 16 << 10
+MAX_LOG_ENTRIES, MAX_LOG_BYTES = 24, 16 << 10
 
 
 class Confirmer:
@@ -66,8 +67,15 @@ class Confirmer:
         if not self._made.get(asked.number):
             return None
         version, undone_to = stored(), await await_confirmation(homes, homes.group)
-        batches = sweeping.read_log(homes.topology, homes.local, asked.cursors)
-        return Confirmed(version, undone_to, batches * (len(encode(batches)) <= MAX_LOG_BYTES))
+        return Confirmed(version, undone_to, self._short_log(asked.cursors))
+
+    def _short_log(self, cursors: list[log.Cursor]) -> list[log.LogBatch]:
+        local = self._homes.local
+        lacked = (each for c in cursors for each in log.entries_after(local, c.origin, c.sequence))
+        if any(islice(lacked, MAX_LOG_ENTRIES, None)):
+            return []
+        batches = sweeping.read_log(self._homes.topology, local, cursors)
+        return batches if len(encode(batches)) <= MAX_LOG_BYTES else []
 
 
 class Confirmation:
@@ -107,6 +115,8 @@ class Confirmation:
                 if said.batches and self._position() < version:
                     await self._copy.store(said.batches)
                     await homes.sync(STEP_S)
+                elif self._position() < version:
+                    await asyncio.wait_for(self._copy.read_to_the_end(self._home), AWAIT_S)
                 return self._position() >= version and homes.topology.slots is self._slots
         return False
 
