@@ -91,7 +91,7 @@ class Census:
         self._blamed: list[str] = []
         # When each group was first asked since it last answered.
         self._asked_at: dict[str, float] = {}
-        self._next_at = self._judge_at = -math.inf
+        self._next_at = self._soonest_at = self._judge_at = -math.inf
         self._failures, self._failed_at = 0, -math.inf
         self._patience_s, self._logged_at = PATIENCE_S, -math.inf
         self._wide_at, self._healed_at = -math.inf, math.inf
@@ -107,6 +107,13 @@ class Census:
         may_begin = self._uncounted and len(self._rounds) < MAX_OPEN
         ends_at = self._rounds[0].ends_at if self._rounds else math.inf
         return min(ends_at, self._next_at if may_begin else math.inf)
+
+    def is_due(self, now: float) -> bool:
+        """Whether a round should begin."""
+        return bool(self._uncounted) and len(self._rounds) < MAX_OPEN and now >= self._next_at
+
+    def put_off(self, until: float) -> None:
+        self._next_at = self._soonest_at = until
 
     def enrol(self, ask: Ask) -> None:
         asker = self._askers.setdefault(ask.site, _Asker(ask))
@@ -156,7 +163,7 @@ class Census:
                     self._judge_again(round_, send)
         while self._rounds and self._is_over(self._rounds[0], now):
             self._conclude(self._rounds.pop(0), now, send)
-        if self._uncounted and len(self._rounds) < MAX_OPEN and now >= self._next_at:
+        if self.is_due(now):
             self._begin(now, send, NOTHING if self._picture.centre in self._askers else pool)
         if not self._askers:
             self._undecided.clear()
@@ -201,7 +208,8 @@ class Census:
             # Such a round can pay launches. It reads too little to refuse any.
             awaited, depots = dict.fromkeys([*parts, *self._uncounted, picture.centre]), []
         least_gap_s = POOLED_GAP_S if depots else GAP_S
-        gap_s = max(least_gap_s, GAP_S_PER_SITE * len(awaited), (self._patience_s - PATIENCE_S) / 2)
+        least_gap_s = max(least_gap_s, GAP_S_PER_SITE * len(awaited))
+        gap_s = max(least_gap_s, (self._patience_s - PATIENCE_S) / 2)
         # A centre that is behind would take every holder for silent, and ask them all again.
         lag_s = STRETCH * picture.lag_s()
         gap_s += (picture.lag_s() if depots else lag_s) + self._pace.lag_s(now)
@@ -212,7 +220,7 @@ class Census:
         self._rounds.append(_Round(self._number, now, ends_at, Tally(tickets), awaited, is_wide))
         if now > self._next_at + MOST_PATIENCE_S:
             self._asked_at.clear()
-        self._uncounted, self._next_at = {}, now + gap_s
+        self._uncounted, self._next_at, self._soonest_at = {}, now + gap_s, now + least_gap_s
         picture.runtime.counts["quota_censuses"] += 1
         incarnation = picture.entry(picture.centre).incarnation
         if self._failures:  # The sites have just said what they have.
@@ -285,6 +293,9 @@ class Census:
         silent = [group for group in round_.awaited if not self._atlas.is_retired(group)]
         picture.note_silence(silent)
         is_away = all(map(self._atlas.is_out_of_reach, silent))
+        if not (silent or self._rounds):
+            # All have answered, so the lag that the next round was to allow for is over.
+            self._next_at = self._soonest_at
         if not silent and now < round_.began + PATIENCE_S:
             self._patience_s = PATIENCE_S
         elif silent and now > self._logged_at + LOG_EVERY_S:
@@ -310,13 +321,16 @@ class Census:
             round_.judged = round_.tally.total
             self._undecided.append(round_)
         if round_.has_paid or not is_short:
-            self._failures, self._wide_at, self._healed_at = 0, -math.inf, math.inf
+            self._stop_searching()
         elif is_away and (round_.began + now) / 2 >= self._failed_at:
             self._failed_at = now if self._failures else now + IN_FLIGHT_S
             self._failures += 1
         if self._failures and is_searched and not (silent or self._unreached):
-            self._failures, self._wide_at, self._healed_at = 0, -math.inf, math.inf
+            self._stop_searching()
             send(picture.ledger, Recount(), True)
+
+    def _stop_searching(self) -> None:
+        self._failures, self._wide_at, self._healed_at = 0, -math.inf, math.inf
 
     def _may_be_late(self, group: str, now: float) -> bool:
         """One round is too short to tell a busy site from one that does not answer."""
@@ -350,3 +364,5 @@ class Census:
                 before, after = (room + taken).at_least(NOTHING), room.at_least(NOTHING)
                 if any(before.covers(want) and not after.covers(want) for want in set(asker.wants)):
                     send(site, replace(tally.verdict(site, self._blamed), is_pursued=True), True)
+                    # The rights that it missed were on their way to other launches.
+                    self._stop_searching()

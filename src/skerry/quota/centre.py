@@ -33,6 +33,8 @@ REBALANCE_S, REBALANCE_S_PER_SITE = 0.1, 0.002
 STRAINED_REBALANCE_S = 2.0
 MOVE_EVERY_S = GREET_AGAIN_S = SHED_AGAIN_S = 5.0
 IN_TOUCH_S = 1.0
+# By then the ledger has pooled the project, and the depots count it.
+POOLING_S = 2.0
 # While a region holds more than may be lost with it, the next deal follows this soon.
 SPREAD_AFTER_S = 2.0
 # A project's first launches may come at many sites at once, and need what a new centre would move.
@@ -138,13 +140,12 @@ class Centre:
                     self._census.enrol(note)
 
     def wake(self, now: float, pool: Size, send: Send) -> None:
-        self._census.wake(now, pool, send)
-        if self._choice.wants_change(now) and (self.is_pooled or self._may_pool()):
-            send(
-                self._picture.ledger,
-                Appoint(self._picture.centre, not self.is_pooled),
-                not self.is_pooled,
-            )
+        census, choice, will_pool = self._census, self._choice, not self.is_pooled
+        if must_pool := census.is_due(now) and choice.must_pool_to_count(now) and self._may_pool():
+            census.put_off(now + POOLING_S)
+        census.wake(now, pool, send)
+        if must_pool or (choice.wants_change(now) and (self.is_pooled or self._may_pool())):
+            send(self._picture.ledger, Appoint(self._picture.centre, will_pool), will_pool)
         if self._move_at == -math.inf:
             self._rebalance_at, self._move_at = now + SETTLE_S, now + 4 * SETTLE_S
         if now >= self._shed_at:

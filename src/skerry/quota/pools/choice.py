@@ -17,6 +17,8 @@ EARLY_LOADS, LATE_LOADS = (0.2, 0.02), (1.0, 0.5)
 LEAST_STAY_S = 20.0
 ASK_AGAIN_S, ASK_TO_END_AGAIN_S = 1.0, 30.0
 LEAST_DEPOTS = 3
+# A centre that is this far behind could not read every holder's answer before launches give up.
+SWAMPED_S = 0.2
 
 
 class Choice:
@@ -29,6 +31,7 @@ class Choice:
         self._loads, self._weighed_at = EARLY_LOADS, -math.inf
         self._callers: dict[str, float] = {}
         self._ask_at = now + LEAST_STAY_S * picture.is_pooled
+        self._swamped_at = -math.inf
 
     @property
     def due(self) -> float:
@@ -52,11 +55,21 @@ class Choice:
         if now < self._ask_at or self._load_at(now) < self._loads[0]:
             return False
         self._callers = {name: at for name, at in self._callers.items() if at > now - 3 * MEMORY_S}
-        depots = len(self._picture.atlas.pools.regions)
-        if depots < LEAST_DEPOTS or len(self._callers) < self._policy.callers_a_depot * depots:
+        if is_wide := self._is_wide(len(self._callers)):
+            self._ask_at = now + ASK_AGAIN_S
+        return is_wide
+
+    def must_pool_to_count(self, now: float) -> bool:
+        """A census is due. It says so seldom, as the ledger may be out of reach."""
+        picture = self._picture
+        if picture.is_pooled or picture.lag_s() < SWAMPED_S or now < self._swamped_at + MEMORY_S:
             return False
-        self._ask_at = now + ASK_AGAIN_S
-        return True
+        self._swamped_at = now
+        return self._is_wide(len(picture.possible_holders()))
+
+    def _is_wide(self, sites: int) -> bool:
+        depots = len(self._picture.atlas.pools.regions)
+        return depots >= LEAST_DEPOTS and sites >= self._policy.callers_a_depot * depots
 
     def _pools_suit(self) -> bool:
         picture, policy, atlas = self._picture, self._policy, self._picture.atlas.pools
