@@ -26,7 +26,7 @@ from statistics import fmean
 from unittest.mock import patch
 
 from skerry.lab import launch
-from skerry.lab.bench import run, usage
+from skerry.lab.bench import machines, run, usage
 from skerry.lab.bench.calls import SEEN_ACTIVE
 from skerry.lab.bench.driver import Driver
 
@@ -136,7 +136,7 @@ def disturb(lab, given, cores, samples):
                     os.kill(pid, signal.SIGCONT if second == ends_s else signal.SIGSTOP)
             else:
                 confine(pids, cores if second == ends_s else cores[: given.squeeze_to])
-        samples.append(usage.cpu_seconds(by_role))
+        samples.append(machines.read(lab.folder.path))
 
 
 def report(result, samples, given):
@@ -147,7 +147,8 @@ def report(result, samples, given):
         row = {kind: figures.counts[f"second {step}: {kind}"] / STEP_S for kind in KINDS}
         rows.append(row)
         cells = [*row.values(), *(figures.percentile_ms(f"period {step}", p) for p in (50, 99))]
-        used = Counter(usage.cores_between(samples[step], samples[step + 1], STEP_S))
+        used = machines.between(samples[step], samples[step + 1]).cores()
+        used["region nodes"] += used[machines.INDEX_NODES]
         cores = "".join(f"{used[r]:8.2f}" for r in ("site nodes", "region nodes", "WAN relay"))
         print(f"{step * STEP_S:6}" + "".join(f"{cell:8.0f}" for cell in cells) + cores)
     first, last = given.before_s // STEP_S, (given.before_s + given.overload_s) // STEP_S

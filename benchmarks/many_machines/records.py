@@ -168,11 +168,7 @@ def _span(before: _Look, after: _Look) -> Span:
 
 def cores_by_role(use: MachineUse) -> Counter[str]:
     """The recorder is left out, though a reading counts it as load."""
-    cores = Counter[str]()
-    for process in use.processes:
-        if process.role != "load":
-            cores[process.role] += process.user_s + process.kernel_s
-    return cores
+    return Counter({role: cores for role, cores in use.cores().items() if role != "load"})
 
 
 def try_cores() -> str:

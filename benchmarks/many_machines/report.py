@@ -11,6 +11,7 @@ import zstandard
 from benchmarks.many_machines import profiles, stalls
 from benchmarks.many_machines.faults import Fault
 from benchmarks.many_machines.records import Record, Span, cores_by_role
+from skerry.lab.bench import breakdown
 from skerry.lab.bench.calls import OWN_SITE_LAUNCH, PERIOD_S
 from skerry.lab.bench.figures import Figures
 from skerry.lab.bench.headlines import columns
@@ -21,6 +22,8 @@ from skerry.runtime.errors import Invalid
 STEP_S = 15
 FAULT_STEP_S = 10
 MOST_NAMED = 5
+STOLEN_PERCENTS = (3, 10, 20, 35, 101)
+TARGET_MS = 100
 
 
 def merged(folder: Path) -> tuple[list[str], bool]:
@@ -52,11 +55,33 @@ def merged(folder: Path) -> tuple[list[str], bool]:
     for role in sorted({role for record in fleet for role in record.links}):
         counts = [count for record in fleet for count in record.links.get(role, ())]
         lines.append(f"links of {role} at the end of the timing: {spread(counts)}")
+    lines += ["", *_by_stolen_cpu(fleet, result.figures)]
     lines += ["", *_stalls(records, parts, result)]
     for fault in records[0].faults:
         lines += ["", *_under(fault, result.figures)]
     lines += [*profiled, *_with_the_fleet(result, fleet).lines()]
     return lines, not (result.wrong or lacking)
+
+
+def _by_stolen_cpu(fleet: list[Record], figures: Figures) -> list[str]:
+    """A site goes by the worst of its machines."""
+    worst, classes = dict[str, int](), Figures()
+    for record in sorted(fleet, key=lambda record: record.use.stolen):
+        under = next(most for most in STOLEN_PERCENTS if 100 * record.use.stolen < most)
+        worst |= dict.fromkeys(record.sites, under)
+    for site, buckets in breakdown.by_site(figures).durations.items():
+        classes.durations[str(worst.get(site))].update(buckets)
+    heads = "launches", "p50", "p90", "p99", f"% over {TARGET_MS} ms", *breakdown.NAMES
+    rows = [["CPU stolen; then % by largest part", *heads]]
+    for under in STOLEN_PERCENTS:
+        if count := classes.size(name := str(under)):
+            slow = (x for x in figures.slow if x.took_ms > TARGET_MS and worst.get(x.site) == under)
+            causes = Counter(launch.parts.index(max(launch.parts)) for launch in slow)
+            counts = causes.total(), *(causes[part] for part in range(len(breakdown.NAMES)))
+            times = (f"{classes.percentile_ms(name, percent):.0f}" for percent in (50, 90, 99))
+            shares = (f"{100 * each / count:.2f}" for each in counts)
+            rows.append([f"under {min(under, 100)}%", str(count), *times, *shares])
+    return columns(rows)
 
 
 def _stalls(records: list[Record], parts: dict[str, bytes], result: Result) -> list[str]:

@@ -3,37 +3,18 @@
 from functools import partial
 from typing import Any
 
-from skerry.directory.claims import parse
-from skerry.identity.tokens import BEFORE_THE_UPGRADE
 from skerry.lab.catalog import IMAGES
 from skerry.lab.client import SERVERS, Client, Reply
 from skerry.lab.control import Lab
 from skerry.lab.status import lab_status, leader_of
 from tests.lab.waiting import eventually
 
-_ACCOUNTS: dict[str, tuple[str, str, str]] = {}
-
-
-class StockClient(Client):
-    """It logs in again when an upgrade has ended its token of 0.6.0, and after no other 401."""
-
-    def log_in(self, username: str, password: str, project: str) -> Client:
-        client = super().log_in(username, password, project)
-        _ACCOUNTS[client.token] = username, password, project
-        return client
-
-    def send(self, method: str, path: str, body: object = None) -> Reply:
-        reply = super().send(method, path, body)
-        if BEFORE_THE_UPGRADE.encode() not in reply.body or parse(self.token).claims.proof:
-            return reply
-        return self._replace(token="").log_in(*_ACCOUNTS[self.token]).send(method, path, body)
-
 
 class RealFleet:
     def __init__(self, lab: Lab) -> None:
         self.lab = lab
         cluster = lab.cluster
-        self.admin = StockClient(self.api("site-001"), cluster["cacert"]).log_in(**cluster["admin"])
+        self.admin = Client(self.api("site-001"), cluster["cacert"]).log_in(**cluster["admin"])
 
     def api(self, where: str) -> str:
         """The URL of a node, or of a site's first node."""

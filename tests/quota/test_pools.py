@@ -156,7 +156,13 @@ def test_a_lost_region_leaves_half_of_a_pooled_projects_spare(
         "--kind=flood --seed=4 --seconds=15 --leaders pools_from_s=0",
         "--kind=flood --seed=1 --seconds=15",
     ],
-    ids=["a burst", "its limit", "far over its limit", "far over its limit, with a centre that is swamped at once", "far over its limit and already pooled"],
+    ids=[
+        "a burst",
+        "its limit",
+        "far over its limit",
+        "far over its limit, with a centre that is swamped at once",
+        "far over its limit and already pooled",
+    ],
 )
 def test_a_giant_on_300_modelled_sites_does_not_collapse(load):
     check = Path(__file__).parents[2] / "experiments/quota/collapse"

@@ -22,7 +22,7 @@ from skerry.quota.ledger import read_ledger, uncounted_sites
 from skerry.quota.rights import read_rights
 from skerry.runtime import Clock
 from skerry.runtime.errands import TIMEOUT_S, deadline_within
-from skerry.runtime.errors import OTHER_VERSION, Forbidden, OutcomeUnknown, SkerryError
+from skerry.runtime.errors import Forbidden, OutcomeUnknown, SkerryError
 
 T = TypeVar("T")
 
@@ -44,12 +44,11 @@ class Limits(msgspec.Struct, frozen=True):
     is_recounting: bool = False
     """The ledger was restored, and cannot say what it enforces until every site has answered."""
     home: str = ""
-    """The region that answered, which a call may have been passed on to. Empty from 0.6.0."""
+    """The region that answered, which a call may have been passed on to."""
 
     def follows(self, earlier: "Limits") -> bool:
         """If not, the ledger has been restored or moved, and may have lost a change."""
-        has_moved = self.home and earlier.home and self.home != earlier.home
-        return self.restored_at == earlier.restored_at and not has_moved
+        return (self.restored_at, self.home) == (earlier.restored_at, earlier.home)
 
     @property
     def in_force(self) -> Size:
@@ -180,7 +179,7 @@ class Inquirer:
 
     async def await_copy(self, before: Limits) -> None:
         """After a change of the ledger, which gave that answer, and before it is confirmed."""
-        self.region = before.home or self.region
+        self.region = before.home
         depositing = asyncio.ensure_future(self._await_deposit())
         try:
             await await_confirmation(self._homes, self.region)
@@ -201,13 +200,12 @@ class Inquirer:
         """A ledger that comes from the trustees pays before the directory has been taken back."""
         try:
             await self._homes.write(self.region, AWAIT_DEPOSIT, None)
-        except SkerryError as error:
-            if OTHER_VERSION not in error.message:
-                raise OutcomeUnknown(
-                    f"{self.region} has recorded the change, and it takes effect by itself. Its "
-                    f"trustees have not confirmed it, so a restore of {self.region} could undo it.",
-                    sites=[self.region],
-                ) from None
+        except SkerryError:
+            raise OutcomeUnknown(
+                f"{self.region} has recorded the change, and it takes effect by itself. Its "
+                f"trustees have not confirmed it, so a restore of {self.region} could undo it.",
+                sites=[self.region],
+            ) from None
 
 
 async def watch(

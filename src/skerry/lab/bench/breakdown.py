@@ -40,7 +40,7 @@ class Parts(NamedTuple):
         return cls._make((*(1000 * seconds for seconds in before), outside, *handler))
 
 
-_NAMES = [name.replace("_", " ") for name in Parts._fields]
+NAMES = [name.replace("_", " ") for name in Parts._fields]
 
 
 def server_timing(answer: Answer) -> dict[bytes, float]:
@@ -57,14 +57,14 @@ def note(
         due, rounded = time.time() - sum(parts) / 1000, [round(ms, 1) for ms in parts]
         figures.slow.append(SlowLaunch(due, took_ms, site, tenant, burst, rounded))
     figures.add_parts(took_ms, parts)
-    cause = _NAMES[parts.index(max(parts))]
+    cause = NAMES[parts.index(max(parts))]
     figures.add(f"{BY_TENANT}{tenant}|{cause}", took_ms)
     figures.add(f"{BY_SITE}{site}|{cause}", took_ms)
 
 
 def parts_table(figures: Figures, series: str) -> list[list[str]]:
     """Means, over the middle half of that series and over its slowest 1%."""
-    rows = [["a launch's parts, mean ms", "all", *_NAMES]]
+    rows = [["a launch's parts, mean ms", "all", *NAMES]]
     for name, low, high in (("typical", 25, 75), ("slowest 1%", 99, 100)):
         least, most = (_edge(figures, series, percent) for percent in (low, high))
         buckets = [bucket for bucket in figures.parts if least <= bucket <= most]
@@ -76,11 +76,16 @@ def parts_table(figures: Figures, series: str) -> list[list[str]]:
     return rows
 
 
-def tails_by_site(figures: Figures) -> list[float]:
-    """Each site's own p99."""
+def by_site(figures: Figures) -> Figures:
     sites = Figures()
     for name, _, buckets in _split(figures, BY_SITE):
         sites.durations[name].update(buckets)
+    return sites
+
+
+def tails_by_site(figures: Figures) -> list[float]:
+    """Each site's own p99."""
+    sites = by_site(figures)
     return [sites.percentile_ms(site, 99) for site in sites.durations]
 
 

@@ -15,7 +15,6 @@ import httptools
 import msgspec
 
 from skerry.api.server import IDLE_TIMEOUT_S
-from skerry.lab.bench.renewal import Renewals
 
 # To get a connection, and then again to be answered.
 TIMEOUT_S = 12.0
@@ -42,14 +41,8 @@ class Answer(NamedTuple):
 
 class Endpoint:
     def __init__(
-        self,
-        url: str,
-        tls: ssl.SSLContext | None,
-        max_connections: int = MAX_CONNECTIONS,
-        renewals: Renewals | None = None,
+        self, url: str, tls: ssl.SSLContext | None, max_connections: int = MAX_CONNECTIONS
     ) -> None:
-        self._renewals = renewals
-        self._renewed = renewals.tokens if renewals else {}
         parts = urlsplit(url)
         self._host, self._port = parts.hostname or "", parts.port or 443
         self._tls = tls if parts.scheme == "https" else None
@@ -61,14 +54,6 @@ class Endpoint:
         self, method: str, path: str, token: str = "", body: Any = None, extra: str = ""
     ) -> Answer:
         """`extra` is more header lines, each ending in CRLF."""
-        sent = self._renewed.get(token, token)
-        answer = await self._call(method, path, sent, body, extra)
-        renewals = self._renewals if answer.status == 401 and sent == token else None
-        if renewals and await renewals.renew(token, answer.body):
-            return await self.call(method, path, token, body, extra)
-        return answer
-
-    async def _call(self, method: str, path: str, token: str, body: Any, extra: str) -> Answer:
         payload, kind = body or b"", "octet-stream"
         if not (body is None or isinstance(body, bytes)):
             payload, kind = msgspec.json.encode(body), "json"

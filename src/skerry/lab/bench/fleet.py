@@ -14,7 +14,6 @@ from urllib.parse import urlsplit
 import msgspec
 
 from skerry.lab.bench.client import MAX_CONNECTIONS, NOT_SENT, Answer, Endpoint
-from skerry.lab.bench.renewal import Renewals
 from skerry.lab.bench.workload import FLAVOR_CORES, small_sites
 from skerry.lab.control import Lab
 from skerry.lab.folder import Folder
@@ -26,6 +25,8 @@ T = TypeVar("T")
 
 SERVERS = "/compute/v2.1/servers"
 PATIENCE_S = 120.0
+# To each node of a large site.
+KEPT_OPEN = 2
 
 
 class Fleet:
@@ -46,12 +47,11 @@ class Fleet:
         if cacert := self.cluster.get("cacert"):
             # A copy that has never been up still names the place where the lab was made.
             tls = ssl.create_default_context(cafile=Folder(directory).fleet / Path(cacert).name)
-        renewals = Renewals(self._log_in_again)
         self.endpoints: list[list[Endpoint]] = []
         for site in self.sites:
             urls = [node["api"] for node in site["nodes"] if node["name"] not in spared]
             self.endpoints.append(
-                [Endpoint(url, tls, max_connections, renewals) for url in urls or site["api"]]
+                [Endpoint(url, tls, max_connections) for url in urls or site["api"]]
             )
         self._random = Random()
         # A client keeps to one node of a small site, or most of its rare calls would be handshakes.
@@ -84,6 +84,12 @@ class Fleet:
         """Connect for that many calls at once, which fall on the site's nodes unevenly."""
         for endpoint in (endpoints := self.endpoints[site]):
             await endpoint.open_ahead(min(calls, math.ceil(1.3 * calls / len(endpoints))))
+
+    async def connect(self, sites: Iterable[int]) -> None:
+        """Or a load would begin with more handshakes than its process can make."""
+        endpoints = (e for site in sites if site not in self._usual for e in self.endpoints[site])
+        if self.cluster.get("cacert"):
+            await for_each(endpoints, lambda endpoint: endpoint.open_ahead(KEPT_OPEN), 16)
 
     async def insist(
         self, site: int, method: str, path: str, token: str, body: Any, wanted: Container[int]
@@ -132,17 +138,9 @@ class Fleet:
     async def log_in(self, site: int, user: str, password: str, project: str) -> str:
         domain = {"id": "default"}
         named = {"name": user, "domain": domain, "password": password}
-        return await self._log_in(site, named, {"name": project, "domain": domain})
-
-    async def _log_in_again(self, user_id: str, project_id: str) -> str:
-        """The load's user has the same password as the lab's admin."""
-        user = {"id": user_id, "password": self.cluster["admin"]["password"]}
-        return await self._log_in(0, user, {"id": project_id})
-
-    async def _log_in(self, site: int, user: object, project: object) -> str:
         auth = {
-            "identity": {"methods": ["password"], "password": {"user": user}},
-            "scope": {"project": project},
+            "identity": {"methods": ["password"], "password": {"user": named}},
+            "scope": {"project": {"name": project, "domain": domain}},
         }
         path = "/identity/v3/auth/tokens?nocatalog"
         answer = await self.insist(site, "POST", path, "", {"auth": auth}, [201])

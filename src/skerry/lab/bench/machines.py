@@ -3,7 +3,7 @@
 import json
 import os
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -28,7 +28,7 @@ class Process(Struct, array_like=True):
     on_core_s: float
     awaiting_core_s: float
     wake_ups: float
-    # Of all its threads and workers.
+    # Of all its threads and workers, with those that have ended.
     user_s: float
     kernel_s: float
 
@@ -53,6 +53,13 @@ class MachineUse(Struct):
     stolen: float
     disk_write_ms: float
     processes: list[Process]
+
+    def cores(self) -> Counter[str]:
+        """By role."""
+        cores = Counter[str]()
+        for process in self.processes:
+            cores[process.role] += process.user_s + process.kernel_s  # type: ignore[assignment]
+        return cores
 
 
 def read(directory: Path, load_pids: Iterable[int] = ()) -> Reading:
@@ -84,9 +91,10 @@ def read(directory: Path, load_pids: Iterable[int] = ()) -> Reading:
 def _read_process(pid: int, name: str, role: str) -> Process:
     on_core_ns, awaiting_ns, wake_ups = map(int, Path(f"/proc/{pid}/schedstat").read_text().split())
     # This process's children send the load, and are read under their own ids.
-    family = [psutil.Process(pid), *(workers_of(pid) if pid != os.getpid() else ())]
-    times = [process.cpu_times() for process in family]
-    user_s, kernel_s = sum(each.user for each in times), sum(each.system for each in times)
+    is_parent = pid != os.getpid()
+    times = [each.cpu_times() for each in (psutil.Process(pid), *workers_of(pid) * is_parent)]
+    user_s = sum(each.user + each.children_user * is_parent for each in times)
+    kernel_s = sum(each.system + each.children_system * is_parent for each in times)
     return Process(name, role, on_core_ns / 1e9, awaiting_ns / 1e9, wake_ups, user_s, kernel_s)
 
 

@@ -39,6 +39,8 @@ from skerry.runtime.errors import Invalid, Unavailable
 LAUNCHES_PER_PROCESS_S = 200
 LAUNCHES_PER_TENANT_PROCESS_S = 90
 LAUNCHES_PER_GIANTS_PROCESS_S = 65
+# From this many, a giant's machine sends nothing else.
+PARTS_WITH_ONE_FOR_A_GIANT = 6
 PROGRESS_EVERY_S = 10.0
 # Past the 5 s in which a listing must catch up.
 SETTLE_S = 6.0
@@ -159,7 +161,7 @@ def _run(
         rate = sum(w.launches_per_s * tenant.share for w in workloads for tenant in w.tenants)
         say(f"Holding {rate:,.0f} launches/s, after {plan.warmup_s:g} s untimed")
         figures = Figures()
-        cores, memory_mb, (before, after) = _hold(shares, directory, plan, figures, say)
+        memory_mb, (before, after) = _hold(shares, directory, plan, figures, say)
         time.sleep(SETTLE_S)
         try:
             step("audit", "Checking each tenant's VMs", len(tenants))
@@ -175,7 +177,9 @@ def _run(
     finally:
         shares.close()
     shape, used = (plan.seed, plan.seconds, len(fleet.sites)), [machines.between(before, after)]
-    return Result(*shape, figures, cores, memory_mb, step_seconds, before.at, used)
+    cores = used[0].cores()
+    cores["region nodes"] += cores.pop(machines.INDEX_NODES, 0)
+    return Result(*shape, figures, dict(cores), memory_mb, step_seconds, before.at, used)
 
 
 def _workloads(fleet: Fleet, plan: Plan) -> list[Workload]:
@@ -217,8 +221,9 @@ def _our_shares(workload: Workload, plan: Plan) -> list[list[Tenant]]:
         whole = [workload.tenants] if plan.part == plan.parts - 1 else []
         return spread(whole, LAUNCHES_PER_GIANTS_PROCESS_S / workload.launches_per_s)
     most = LAUNCHES_PER_PROCESS_S if workload.kind == STATED else LAUNCHES_PER_TENANT_PROCESS_S
-    count = plan.processes or math.ceil(workload.launches_per_s / plan.parts / most)
-    ours = divide(workload.tenants, count * plan.parts)[plan.part :: plan.parts]
+    parts = plan.parts - (plan.giant is not None and plan.parts >= PARTS_WITH_ONE_FOR_A_GIANT)
+    count = plan.processes or math.ceil(workload.launches_per_s / parts / most)
+    ours = divide(workload.tenants, count * parts)[plan.part :: parts] if plan.part < parts else []
     if plan.reads:
         return spread(ours, LAUNCHES_PER_TENANT_PROCESS_S / workload.launches_per_s)
     return ours
@@ -226,37 +231,34 @@ def _our_shares(workload: Workload, plan: Plan) -> list[list[Tenant]]:
 
 def _hold(
     shares: Shares, directory: Path, plan: Plan, figures: Figures, say: Callable[[str], None]
-) -> tuple[dict[str, float], dict[str, float], list[machines.Reading]]:
+) -> tuple[dict[str, float], list[machines.Reading]]:
     pids = usage.pids_by_role(Fleet(directory).cluster, shares.pids)
     wait_s = 0.5 if plan.start_at is None else plan.start_at - time.time()
     if wait_s < 0:
         raise Invalid(f"Filling the fleet ended {-wait_s:.0f} s after --start-at. Allow more time.")
     start = time.monotonic() + wait_s
     marks = [start + plan.warmup_s, start + plan.warmup_s + plan.seconds]
-    samples: list[tuple[float, dict[tuple[str, int], float]]] = []
     relayed: list[RelayReport] = []
     readings: list[machines.Reading] = []
     tell = _now_and_then(say)
 
     def sample_if_due() -> None:
-        if len(samples) < len(marks) and time.monotonic() >= marks[len(samples)]:
+        if len(readings) < len(marks) and time.monotonic() >= marks[len(readings)]:
             readings.append(machines.read(directory, shares.pids))
-            samples.append((time.monotonic(), usage.cpu_seconds(pids)))
             relayed.append(usage.relayed_here(directory))
-            say("Timing starts" if len(samples) == 1 else "Timing ends")
+            say("Timing starts" if len(readings) == 1 else "Timing ends")
 
     def tick(_done: int) -> None:
         sample_if_due()
-        if len(samples) == 1:
+        if len(readings) == 1:
             tell(f"  {time.monotonic() - marks[0]:.0f} of {plan.seconds:g} s")
 
     shares.do("run", tick, start, plan.warmup_s, plan.seconds, plan.reads, plan.follow)
-    while len(samples) < len(marks):
+    while len(readings) < len(marks):
         time.sleep(0.05)
         sample_if_due()
-    (began, before), (ended, after) = samples
     usage.note_wan(figures, combine(relayed[1:], since=relayed[0]))
-    return usage.cores_between(before, after, ended - began), usage.mean_memory_mb(pids), readings
+    return usage.mean_memory_mb(pids), readings
 
 
 def _now_and_then(say: Callable[[str], None]) -> Callable[[str], None]:

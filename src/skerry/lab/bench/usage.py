@@ -1,8 +1,6 @@
 """What a lab's processes on this machine use: processor time, memory and the WAN."""
 
 import os
-import time
-from collections import Counter
 from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
@@ -37,27 +35,6 @@ def cpu_seconds_of(pid: int) -> float:
         with suppress(psutil.Error):
             used_s += sum(worker.cpu_times()[:2])
     return used_s
-
-
-def cpu_seconds(pids: dict[str, list[int]]) -> dict[tuple[str, int], float]:
-    used = {}
-    for role in pids:
-        for pid in pids[role]:
-            with suppress(psutil.Error):
-                # This process's children send the load, and are counted under their own ids.
-                used[role, pid] = time.process_time() if pid == os.getpid() else cpu_seconds_of(pid)
-    return used
-
-
-def cores_between(
-    before: dict[tuple[str, int], float], after: dict[tuple[str, int], float], seconds: float
-) -> dict[str, float]:
-    """A process that did not last the whole span is left out."""
-    cores: dict[str, float] = Counter()  # type: ignore[assignment]
-    for role, pid in after:
-        if (role, pid) in before:
-            cores[role] += (after[role, pid] - before[role, pid]) / seconds
-    return dict(cores)
 
 
 def mean_memory_mb(pids: dict[str, list[int]]) -> dict[str, float]:

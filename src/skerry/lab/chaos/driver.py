@@ -151,8 +151,7 @@ class Driver:
             account = self._accounts[NETWORK_TENANT] = await create(NETWORK_TENANT, *RIVAL_LIMITS)
             # With draws of its own, so that the rest of a seed's load stays as it is.
             self._networks = NetworkLoad(self._fleet, self._habits, account, Random(self._own_seed))
-            if not await self._networks.prepare(self._access.admin_token):
-                self._networks = None
+            await self._networks.prepare(self._access.admin_token)
         return {account.project_id: account.number for account in self._accounts.values()}
 
     async def fill(self) -> None:

@@ -13,7 +13,6 @@ from skerry.lab.chaos.history import Tally
 from skerry.lab.chaos.network_tenant import ANSWERS, LIMITS, NETWORK, NetworkTenant, Wrong
 from skerry.lab.chaos.recorder import Account
 from skerry.mapper.ages import BOUND_MS
-from skerry.runtime.errors import Unavailable
 
 LANES = 4
 MEAN_GAP_S = 0.4
@@ -23,19 +22,13 @@ class NetworkLoad:
     def __init__(self, fleet: Fleet, habits: Habits, account: Account, random: Random) -> None:
         self._fleet, self._habits, self._account, self._random = fleet, habits, account, random
 
-    async def prepare(self, admin_token: str) -> bool:
-        """False if the fleet runs 0.6.0, which has no tenants' networks."""
+    async def prepare(self, admin_token: str) -> None:
         path = f"{NETWORK}/quotas/{self._account.project_id}"
-        put = await self._fleet.insist(0, "PUT", path, admin_token, {"quota": LIMITS}, [200, 501])
-        if put.status == 501:
-            if b"its network API is read-only" not in put.body:
-                raise Unavailable(f"PUT {path} gave {put}")
-            return False
+        await self._fleet.insist(0, "PUT", path, admin_token, {"quota": LIMITS}, [200])
         path = f"{NETWORK}/networks?shared=true"
         rows = (await self._fleet.insist(0, "GET", path, admin_token, None, [200])).json()
         ids = {row["name"]: row["id"] for row in rows["networks"]}
         self._site_networks = {site["name"]: ids[site["name"]] for site in self._fleet.sites}
-        return True
 
     async def run(self) -> None:
         self._tenant = tenant = NetworkTenant(self._random, self._site_networks, None)
