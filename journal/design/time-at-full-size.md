@@ -249,3 +249,8 @@ One machine cannot carry the whole peak. The fleet needs about 90 cores and room
 
 In that run the hosts took 17% of the CPU at the median machine, but under 2% just before, while every core was kept busy. Few of the stalls were long.
 So the hosts may be slow to wake an idle core, which a site's own servers would not be. Six machines with 42 sites can show that, if idle loops keep their cores awake in every other period of one run.
+
+### Questions for one quiet machine
+
+A giant at its limit, and a crowd of tenants at theirs, have run only in the model. Do they get 503s on real processes, and what do they cost the others?
+One machine of 32 cores holds 100 sites, with no tunnel between them.
