@@ -39,7 +39,7 @@ A late answer to a census now counts for the rounds that have ended, and a depot
 | `over`, seeds 203; 204; 205; 206 | 0 | 1,625; 1,710; 2,370; 1,317 |
 | `flood`, seeds 2; 207 | 0 | 5,946; 3,668 |
 
-On 205 the centre is a slow leader. `flood` has little margin in its first five seconds, and [still gets 503s if it begins unpooled](../bugs/flood-before-pooling.md), as seed 2 now does. At 1,000 sites `over` had no 503 and a 403 p99 of 2,984 †, with a leader that was always busy.
+On 205 the centre is a slow leader. `flood` had little margin in its first five seconds, and got 503s if it began unpooled, until [three later changes](../bugs/flood-before-pooling.md). At 1,000 sites `over` had no 503 and a 403 p99 of 2,984 †, with a leader that was always busy.
 
 ## Why 1.2 s is missed
 

@@ -89,6 +89,11 @@ class Books:
         """Whether the quota had room for a request all through its wait."""
         return self._fits(map(operator.sub, self._totals.read(ASKED), freed_before))
 
+    def has_room_for(self, amount: Amount) -> bool:
+        """Even if every launch that is under way or unknown takes its quota."""
+        freed = self._totals.read(FREED)
+        return self.had_room([*map(operator.sub, freed, amount)])
+
     def charge(self, amount: Amount) -> str | None:
         """Note what is certainly charged, or if it is negative, what may no longer be."""
         if min(amount) < 0:

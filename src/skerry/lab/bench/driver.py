@@ -111,6 +111,8 @@ class Driver:
                     if dies_s < NEVER:
                         self._passing.append((books, vm, dies_s))
                     return self.advance()
+                if not books.has_room_for(size):
+                    return self.advance()  # A launch that got no answer may have taken its place.
             name = self._fleet.sites[site]["name"]
             raise Unavailable(
                 f"Cannot fill {name}. If it holds the VMs of a run that was interrupted or kept, "
