@@ -40,6 +40,19 @@ This pair ran side by side on eight cores, once, with six sites in three regions
 It is still one deposit more than an exchange. Without the mark's, a change that was answered could not be read while its region is dead.
 We first meant to put the log into the change's own answer. But that is made before the change is confirmed, and a change of the fleet map may overtake it.
 
+A region leaves the log out once its site lacks over 24 entries. We first read all of it for each edit, to find that it was too long.
+
+### On 30 sites
+
+`--load 0.2` ran for 30 s on 30 sites of eight hosts, on seed 631 and eight cores of a busy machine. Each row is one run, and they were minutes apart. No answer was wrong.
+
+| | Cores | WAN MB | A launch that moves no port, p99, ms | One that moves it, p50; p99 | A new port, p50; p99 |
+|---|---|---|---|---|---|
+| Plain | 2.06 | 19.4 | 110 | | |
+| Tools | 3.67 | 39.8 | 114 | 82; 459 | 5.5; 428 |
+
+An earlier run of the tools' load failed in its set-up, where the bench repeated the making of a subnet that had landed. We did not find out why that first call had no sure answer.
+
 ### Where the rest goes
 
 Six such labs ran side by side on seed 621, each once, with one part of the load left out.
