@@ -75,3 +75,20 @@ def test_a_sleep_that_is_woken_or_cancelled_leaves_nothing_behind(lone):
     ring(lone)
     lone.run(work(), within_s=1)
     assert not beat._sleepers
+
+
+def test_rounds_keep_their_length_and_come_to_share_a_leaders_heartbeat():
+    with World() as world:
+        node = SimulatedGroup(world).roles()[0]
+        beat, ends = node.runtime.beat, []
+
+        async def job():
+            for _ in range(60):
+                began_at = node.loop.time()
+                await beat.round(0.5)
+                ends.append((node.loop.time() - began_at, node.loop.time() == beat._rang_at))
+
+        world.run_for(2.1)
+        node.begin(job()).result(within_s=40)
+        assert all(0.5 - MOST_EARLY_S <= took_s < 0.512 for took_s, _ in ends)
+        assert all(is_shared for _, is_shared in ends[40:])

@@ -72,12 +72,12 @@ class Acceptance:
 
     async def _keep_asking(self) -> None:
         while True:
-            asked_at = self._now()
+            asked_at, rest_s = self._now(), RETRY_S
             with suppress(SkerryError):
                 ago_s = await first_answer([self._ask_leader, self._ask_regions], LOOK_TIMEOUT_S)
                 self._note_accepted(asked_at - ago_s)
-                await asyncio.sleep(RENEW_S - RETRY_S)
-            await asyncio.sleep(RETRY_S)
+                rest_s = RENEW_S
+            await self._homes.runtime.beat.sleep(rest_s)
 
     def _note_accepted(self, at: float) -> None:
         self._lasts_until = max(self._lasts_until, at + LASTS_S)

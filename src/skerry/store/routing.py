@@ -188,11 +188,9 @@ class RoutingStore:
                 await outlast(self._clock, deadline)
                 raise
             except Overloaded as error:
-                if not isinstance(present_ms := error.details.get("stamp_ms"), int):
+                present_ms, wall_ms = map(error.details.get, ("stamp_ms", "wall_ms"))
+                if not (isinstance(present_ms, int) and isinstance(wall_ms, int)):
                     raise
-                # A home of 0.7.0 gives only the stamp.
-                wall_ms = error.details.get("wall_ms")
-                wall_ms = wall_ms if isinstance(wall_ms, int) else present_ms
                 offset_ms = wall_ms - int(runtime.clock.wall() * 1000)
                 self._told[group] = Told(offset_ms, present_ms, self._now())
             else:

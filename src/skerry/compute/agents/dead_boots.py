@@ -4,7 +4,6 @@ One that its agent was never sent goes elsewhere. Any other may be running, so i
 in ERROR after a deadline, and keeps its claim until the host reports or is fenced.
 """
 
-import asyncio
 from functools import partial
 
 from skerry.compute import claims
@@ -36,7 +35,7 @@ class DeadBoots:
         down_s: dict[str, float] = {}
         while True:
             for _ in range(ROUNDS_BETWEEN_DEADLINES):
-                await asyncio.sleep(ROUND_S)
+                await homes.runtime.beat.round(ROUND_S)
                 for name in dict.fromkeys(host for host, _ in self._boots.unsent):
                     with homes.runtime.isolated("end a dead host's boots"):
                         move = partial(self._move_unsent, name)

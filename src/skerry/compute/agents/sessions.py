@@ -431,7 +431,7 @@ class Sessions:
         noted_at = self._roll_call.covers()
         try:
             while True:
-                await asyncio.sleep(ticked_at + TICK_S - loop.time())
+                await homes.runtime.beat.round(ticked_at + TICK_S - loop.time())
                 ticked_at = loop.time()
                 if noted_at < (resumed_at := homes.replica.working_since) < math.inf:
                     noted_at = resumed_at

@@ -48,7 +48,7 @@ class UsageUpkeep:
                 if now() >= lengthen_at:
                     await sums.lengthen_old_periods(homes)
                     lengthen_at = now() + LENGTHEN_EVERY_S
-            await asyncio.sleep(ROUND_S)
+            await homes.runtime.beat.round(ROUND_S)
 
     def _follow_hosts(self) -> None:
         """A site that is being emptied for its retirement tells its last sums at once."""
