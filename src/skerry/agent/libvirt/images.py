@@ -13,13 +13,12 @@ import logging
 import os
 from collections import Counter
 from collections.abc import AsyncIterator, Callable
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 
 from skerry.agent.driver import GuestFailure
-from skerry.agent.libvirt.daemon import in_thread
 from skerry.agent.libvirt.downloads import FAILURES, Chunk, Source, checksum, download, from_web
 from skerry.agent.libvirt.patience import patiently
 from skerry.compute.agents.protocol import ImageSource, Neighbour
@@ -86,7 +85,8 @@ class ImageCache:
         try:
             async with demand.turn:
                 if image.sha256 == NO_IMAGE.sha256:
-                    await in_thread(path.touch)
+                    with suppress(OSError):  # The download then fails.
+                        path.touch()
                 if demand.checks == checks and path.exists():
                     await self._drop_if_damaged(path)
                     demand.checks += 1

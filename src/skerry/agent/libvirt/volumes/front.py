@@ -191,7 +191,8 @@ async def _can_read(path: Path, number: int) -> bool:
             try:
                 writer.write(choice + read)
                 # The greeting, the export's size and flags, and a reply with its error.
-                return (await reader.readexactly(18 + 10 + 16 + 512))[32:36] == bytes(4)
+                has_failed = any((await reader.readexactly(18 + 10 + 16))[32:36])
+                return not has_failed and bool(await reader.readexactly(512))
             finally:
                 writer.close()
     return False
