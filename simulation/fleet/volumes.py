@@ -89,6 +89,8 @@ class Storage:
             host.agent.start()
         self.chance, self.numbers = chance, count()
         self.known = defaultdict[str, set[int]](set)
+        # The volumes whose copies are marked, as a front left them with a write in flight.
+        self.torn = set[str]()
 
     def let_guests_write(self) -> set[str]:
         """Returns the volumes that acknowledged a write."""
@@ -111,7 +113,6 @@ class Copies:
         # By volume: the turn in which its joiner was filled, and a write that some copy lacks.
         self._joined: dict[str, int] = {}
         self._in_flight: dict[str, int] = {}
-        self._torn = set[str]()
         # By volume and generation.
         self._looks = defaultdict[tuple[str, int], int](int)
         self._told: dict[str, VolumeReport | None] = {}
@@ -131,8 +132,6 @@ class Copies:
                 self.files.pop(key, None)
             elif order.host == order.joining or (order.is_new and order.host in order.current):
                 self.files.setdefault(key, set())
-            if len(order.current) == 1:
-                self._torn.discard(key)
             # A guest that lets go, or stops, has first seen its writes end, or has been killed.
             if (order.front != order.host or not order.server_id) and key in self._in_flight:
                 self._tear(key)
@@ -152,8 +151,7 @@ class Copies:
         key, known = order.volume_id, self._storage.known[order.volume_id]
         if not self._is_in_use(order):
             return False
-        has_joined = order.joining and self._joined.get(key) == order.turn
-        names = (*order.current, *[order.joining or ""] * bool(has_joined))
+        names = self._written_to(order)
         served = self._served(order, names)
         if len(served) == len(names) and key not in self._in_flight:
             if lost := known - served[0]:
@@ -170,12 +168,18 @@ class Copies:
 
     def _tear(self, volume_id: str) -> None:
         del self._in_flight[volume_id]
-        if len(self.orders[volume_id].current) > 1:
-            self._torn.add(volume_id)
+        self._storage.torn.add(volume_id)
+
+    def _is_torn(self, order: VolumeOrder) -> bool:
+        return order.volume_id in self._storage.torn and len(self._written_to(order)) > 1
+
+    def _written_to(self, order: VolumeOrder) -> tuple[str, ...]:
+        has_joined = order.joining and self._joined.get(order.volume_id) == order.turn
+        return (*order.current, *[order.joining or ""] * bool(has_joined))
 
     def _is_in_use(self, order: VolumeOrder) -> bool:
         guest = self.host.hypervisor.guest(order.host, order.server_id or "")
-        is_ready = order.front == order.host and not (order.is_new or order.volume_id in self._torn)
+        is_ready = order.front == order.host and not (order.is_new or self._is_torn(order))
         return bool(self.host.is_on and is_ready and guest and guest.power == "running")
 
     def _served(self, order: VolumeOrder, names: tuple[str, ...]) -> list[set[int]]:
@@ -200,20 +204,19 @@ class Copies:
         key, said = order.volume_id, (order.host, order.volume_id, order.generation)
         holders = (*order.current, *filter(None, [order.joining]))
         if order.host in holders and key not in self.files:
-            return VolumeReport(*said, (order.host,), key in self._torn)
-        if key in self._torn:
-            if order.erases and order.host != order.front:
-                self._torn.discard(key)
-            return VolumeReport(*said, is_torn=True)
+            return VolumeReport(*said, (order.host,))
         if order.host != order.front:
             return VolumeReport(*said)
         self._looks[key, order.generation] += 1
         looks = self._looks[key, order.generation]
         if failed := tuple(name for name in holders if not self._served(order, (name,))):
             return VolumeReport(*said, failed) if looks > PATIENCE else None
+        if self._is_torn(order):
+            return VolumeReport(*said, is_torn=True)
         if order.joining and looks > COPYING and self._joined.get(key) != order.turn:
             source, joiner = self._served(order, (order.current[0], order.joining))
             joiner.clear()
             joiner |= source
+            self._storage.torn.discard(key)
             self._joined[key] = order.turn
         return VolumeReport(*said, has_joined=self._joined.get(key) == order.turn)

@@ -2,7 +2,7 @@
 
 from simulation.fleet.volumes import ALIKE, KEPT
 from simulation.planted import Bugs
-from simulation.scenarios.volumes import ERASED
+from simulation.scenarios.volumes import ERASED, WHOLE, WRITABLE
 from skerry.mapper import replace
 
 BUGS = Bugs("volumes")
@@ -14,9 +14,9 @@ def trust_a_copy_that_is_being_made(take, tx, report):
     take(tx, replace(report, has_joined=True))
 
 
-@plant("compute.attachments.volumes.copies.with_guest_on", ALIKE)
-def keep_both_copies_after_an_evacuation(_, reader, volume, host):
-    return replace(volume, guest_host=host)
+@plant("compute.attachments.volumes.copies.torn", WRITABLE, WHOLE)
+def keep_both_copies_of_a_torn_volume(_, reader, volume):
+    return volume
 
 
 @plant("compute.attachments.volumes.copies.without", KEPT, ALIKE)

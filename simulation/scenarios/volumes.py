@@ -32,6 +32,7 @@ WRITE_EVERY_S = 0.4
 SETTLING_S = 45.0
 PACE = Faults(boot_ms=700, change_ms=300, remove_ms=200)
 WHOLE = "progress: a volume gets its copies back, and they are alike"
+WRITABLE = "progress: a guest can write to its volumes"
 ERASED = "nothing is left of a deleted volume"
 ACTIONS = (
     ("os-migrateLive", {"host": None, "block_migration": "auto"}),
@@ -217,7 +218,7 @@ class VolumesScenario:
                 raise Violation(WHOLE, f"{volume}: {[(n, f - shared) for n, f in files.items()]}")
             server = store.get(Server, volume.server_id or "")
             if server and server.status == "ACTIVE" and volume.id not in writing:
-                raise Violation("progress: a guest can write to its volumes", f"{volume} {server}")
+                raise Violation(WRITABLE, f"{volume} {server}")
         for copies in self._storage.hosts.values():
             if left := copies.files.keys() - {volume.id for volume in volumes}:
                 raise Violation(ERASED, f"{copies.host.name} has {left}")

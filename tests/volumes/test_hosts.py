@@ -161,3 +161,14 @@ def test_a_restore_with_no_archive_never_serves_a_copy_that_was_dropped(no_archi
     rack.site.admin.act(rack.server_id, "evacuate", {}).expect(409)
     rack.writes_after(30)
     assert rack.storage.known[rack.id] <= rack.storage.files_of(rack.id)[first]
+
+
+def test_either_host_is_enough_if_both_die_and_one_is_fenced(rack):
+    first, second = rack.volume.current
+    for name in (first, second):
+        rack.storage.hosts[name].power_off()
+    rack.site.change(first, fenced=True)
+    rack.world.run_for(30)
+    rack.storage.hosts[first].host.start()
+    rack.site.change(first, fenced=False)
+    assert rack.writes_after(30)

@@ -65,7 +65,7 @@ class Launch(msgspec.Struct, frozen=True, array_like=True):
     # For a member of an affinity group: the turn of the pin that sent it here.
     turn: int = 0
     runs_on: RunsOn = ""
-    # Only an endpoint of 0.6.0 sets it, for a key that it could not claim.
+    # Nothing reads this. It keeps its place, as 0.8.0 sends it.
     is_untold: bool = False
     # An endpoint of 0.5.0 would list only the first server of a compact answer.
     reads_compact: bool = False
@@ -174,11 +174,6 @@ class Launches:
         seen = seen or LaunchKey(project_id=project_id, key=key, fingerprint=b"")
         if attempt is not None and attempt <= seen.declined.get(entry, -1):
             return DECLINED_BEFORE
-        if launch.is_untold:
-            raise Unavailable(
-                "The project's region has no claim for this key. Nothing was created. Try again. "
-                "If the launch is new, you can name an availability_zone instead."
-            )
         self._require_keys_known(tx)
         try:
             made = self.launch_for(tx, caller, launch, sealed)

@@ -90,7 +90,6 @@ class Edit(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     tags: tuple[str, ...] | UnsetType = UNSET
     add_tag: str | None = None
     remove_tag: str | None = None
-    left_default_group: bool | UnsetType = UNSET
 
 
 class SetPower(msgspec.Struct, frozen=True, tag=True):

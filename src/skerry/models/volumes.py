@@ -74,8 +74,8 @@ class VolumeReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     # Copies that cannot be used. The front names those that do not answer, and holds its writes
     # until a new turn leaves them out. Any host names itself if its own copy is missing or broken.
     failed: tuple[str, ...] = ()
-    # The host stopped being the front with writes in flight, so the current copies may differ. It
-    # says so, and serves no guest, until an order has one current copy.
+    # From the front: it has reached the current copies, and an earlier front left them with writes
+    # in flight, so they may differ. It serves no guest until an order has one current copy.
     is_torn: bool = False
     # From the front: `joining` has everything. For the rest of this turn, through any restart, the
     # front acknowledges no write that it lacks.

@@ -1,9 +1,10 @@
 """What a site tells a hypervisor that builds real guests, beyond the instruction itself."""
 
-from skerry.compute import attachments
 from skerry.compute.agents import images
 from skerry.compute.agents.protocol import BLUEPRINT, Blueprint
 from skerry.compute.agents.sessions import is_agent_of, require_hosts
+from skerry.compute.attachments import ports
+from skerry.compute.attachments.addresses.network import network_of
 from skerry.compute.attachments.interface import SiteFacts
 from skerry.compute.claims import host_named
 from skerry.compute.site.settings import settings_of
@@ -57,11 +58,13 @@ def serve_blueprints(homes: Homes, tokens: Tokens) -> None:
         image = await image_of(server, server.image_id) if wants_image else None
         if source := images.source_of(image):
             source = replace(source, neighbours=images.holders(homes.local, source.sha256))
+        network = network_of(site.settings, site.number)
         plan = Blueprint(
             name=server.name,
             site=server.site,
-            network="",
-            gateway="",
+            network=network.cidr,
+            gateway=network.gateway,
+            name_servers=site.settings.name_servers,
             image=source,
             metadata=server.metadata,
             key_name=server.key_name,
@@ -78,6 +81,6 @@ def serve_blueprints(homes: Homes, tokens: Tokens) -> None:
             snapshot = await image_of(server, server.snapshot_id)
             if snapshot and snapshot.upload and snapshot.upload.server_id == server.id:
                 plan = replace(plan, snapshot_stem=snapshot.upload_stem)
-        return attachments.describe(reader, site, server, plan)
+        return ports.describe(reader, site, server, plan)
 
     homes.rpc.serve(BLUEPRINT, blueprint, is_agent_of(homes.site))

@@ -20,7 +20,9 @@ only if its server was deleted or evacuated from there.
 """
 
 from skerry.compute import attachments, claims
+from skerry.compute.attachments import addresses
 from skerry.compute.attachments.pins.books import lost_by
+from skerry.compute.attachments.ports.recovery import make_way
 from skerry.compute.restores.strays import unknown_copies
 from skerry.compute.server_groups import groups
 from skerry.compute.servers import history, left_copies
@@ -149,7 +151,7 @@ class Reconciler:
         elif not _is_held_already(claim, guest, server):
             self._adopt(tx, host, guest, claim, server)
         elif claim and claim.guest and claim.guest.address is None:
-            attachments.set_aside(tx, host, guest)  # 0.5.0 noted no address for it.
+            addresses.set_aside(tx, host, guest)  # 0.5.0 noted no address for it.
         if guest and server and server.power == "absent":
             self.fall_back(tx, server_id)
         return False
@@ -171,7 +173,7 @@ class Reconciler:
         is_fenced = claims.host_named(tx, claim.host).fenced
         if is_fenced or copy.is_on or groups.is_bound_elsewhere(tx, server, claim.host):
             return
-        copy = replace(attachments.bring_back(tx, claim.host, copy), task="")
+        copy = replace(addresses.bring_back(tx, claim.host, copy), task="")
         server = found.note(tx, books, found.follow(tx, books, server, claim.host, copy), copy)
         engine.save(tx, books, in_error(tx, server, ON_A_COPY))
 
@@ -314,7 +316,7 @@ class Reconciler:
     ) -> None:
         """Make that guest the server. Whatever the record awaited has been overtaken."""
         books, before = self._books, server
-        attached = attachments.as_found(server, guest)
+        attached = addresses.as_found(server, guest)
         if attached != server and self._recover(tx, guest):
             server = attached
         server = replace(server, left_on=tuple(name for name in server.left_on if name != host))
@@ -347,7 +349,7 @@ class Reconciler:
         if server.status != "ERROR" or is_in_doubt:
             at_rest = replace(seen, status=STATUS_AT_REST[guest.power])
             seen = at_rest if is_as_recorded else in_error(tx, seen, CHANGED)
-        is_barred = guest.operation.has_never_run or attachments.as_found(seen, guest) != seen
+        is_barred = guest.operation.has_never_run or addresses.as_found(seen, guest) != seen
         if guest.is_on and is_barred:
             seen = power.start(tx, seen, "stop")
         if seen != server:
@@ -373,7 +375,7 @@ class Reconciler:
         if claim:
             self._strays.forget(tx, claim)
         if claim and claim.guest and server is None:
-            attachments.release_stray(tx, claim.guest)
+            addresses.release_stray(tx, claim.guest)
         # A server that was both made and moved since the backup has two unknown guests.
         twins = [] if server else _unknown_copies(tx, guest.server_id)
         is_newest = server is None and all(_rank(g) <= _rank(guest) for _, g in twins)
@@ -394,7 +396,7 @@ class Reconciler:
                 return self._set_aside(tx, _unknown_copies(tx, server_id))
             self._deprive(tx, loser)
 
-        return attachments.recover(tx, guest, evict)
+        return all([make_way(tx, guest), addresses.recover(tx, guest, evict)])
 
     def _deprive(self, tx: Transaction, server: Server) -> None:
         """A guest on a host that has yet to be heard is stopped when it is found."""

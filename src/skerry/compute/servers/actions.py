@@ -197,7 +197,6 @@ class Actions:
         tx.put(ArchiveDue(site=server.site))
         match action:
             case Edit():
-                edits.check_is_enforced(tx, server, action)
                 server = edits.edited(server, action)
             case ResetState():
                 server = _reset(server, action)

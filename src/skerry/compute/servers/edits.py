@@ -20,18 +20,11 @@ _REPLACEABLE = (
     "disk_config",
     "metadata",
     "tags",
-    "left_default_group",
 )
 
 
 def touches_metadata(edit: Edit) -> bool:
     return bool(edit.metadata is not UNSET or edit.merge_metadata or edit.remove_metadata)
-
-
-def check_is_enforced(reader: Reader, server: Server, edit: Edit) -> None:
-    """Only an endpoint of 0.6.0 changes security groups by an edit."""
-    if edit.left_default_group is not UNSET:
-        require_enforcing_host(reader, server)
 
 
 def require_enforcing_host(reader: Reader, server: Server) -> None:
@@ -55,8 +48,6 @@ def edited(server: Server, edit: Edit) -> Server:
     given = {name: value for name in _REPLACEABLE if (value := getattr(edit, name)) is not UNSET}
     if edit.name not in (UNSET, server.name):
         given["first_name"] = server.first_name or server.name
-    if edit.left_default_group and server.left_default_group:
-        raise NotFound(f"Server {server.id} is not in the default security group.")
     if edit.add_tag in server.tags:
         raise Conflict(f"Server {server.id} already has that tag.", has_tag=True)
     require_removable((*given.get("metadata", ()), *edit.merge_metadata), server.metadata)

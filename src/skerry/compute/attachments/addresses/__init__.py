@@ -1,15 +1,13 @@
 """A server's address on its site's flat network. A row claims it, so it is never shared."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
-from skerry.compute.agents.protocol import Blueprint
 from skerry.compute.attachments.addresses.network import (
     check_free,
     default_network,
     find_free,
-    network_of,
 )
-from skerry.compute.attachments.interface import Evict, SiteFacts
+from skerry.compute.attachments.interface import SiteFacts
 from skerry.compute.orders import Finding, LaunchOrder
 from skerry.compute.servers.lifecycle import DELETING
 from skerry.mapper import Reader, Transaction, replace
@@ -18,6 +16,10 @@ from skerry.models.hosts import Address, Claim, Guest, MacBlock, SpareAddress
 from skerry.models.ports import FloatingRow, Outlet, PortRow
 from skerry.models.servers import Server, ServerFlavor
 from skerry.runtime.errors import Conflict, NoCapacity
+
+# Stops the guest that has lost its address to a found one. It takes the id of the loser, and its
+# server without that address, which it must save. That is None if the loser has no server.
+Evict = Callable[[str, Server | None], None]
 
 
 def offer(
@@ -57,12 +59,6 @@ def holds_mac_block(tx: Transaction, project_id: str, step: int) -> bool:
 def release(tx: Transaction, server: Server) -> Server:
     _free(tx, server.address, server.id)
     return replace(server, address=None)
-
-
-def describe(reader: Reader, site: SiteFacts, server: Server, blueprint: Blueprint) -> Blueprint:
-    network = network_of(site.settings, site.number)
-    blueprint = replace(blueprint, name_servers=site.settings.name_servers)
-    return replace(blueprint, network=network.cidr, gateway=network.gateway)
 
 
 def check(reader: Reader) -> Iterator[Finding | None]:
@@ -114,6 +110,7 @@ def recover(tx: Transaction, guest: Guest, evict: Evict) -> bool:
 
 
 def set_aside(tx: Transaction, host: str, guest: Guest) -> Guest:
+    """A superseded copy without its address, which stays held for as long as it is there."""
     address, server_id = guest.address, guest.server_id
     is_its_own = address and is_held_for(tx, address, server_id)
     if address and is_its_own and tx.get(SpareAddress, server_id, host) is None:
@@ -127,7 +124,8 @@ def bring_back(tx: Transaction, host: str, guest: Guest) -> Guest:
     return replace(guest, address=spare.address) if spare else guest
 
 
-def release_stray(tx: Transaction, guest: Guest, copies: Sequence[Guest]) -> None:
+def release_stray(tx: Transaction, guest: Guest, copies: Sequence[Guest] = ()) -> None:
+    """Free the address of a guest with no claim, unless its server or one of the copies has it."""
     server = tx.get(Server, guest.server_id)
     if guest.address not in (server and server.address, *(copy.address for copy in copies)):
         _free(tx, guest.address, guest.server_id)

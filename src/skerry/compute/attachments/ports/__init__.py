@@ -1,7 +1,6 @@
 """A server's stored ports, and its place in its project's own security groups."""
 
 from collections import Counter
-from collections.abc import Sequence
 from typing import NamedTuple
 
 from skerry.compute.agents.protocol import Blueprint
@@ -9,11 +8,9 @@ from skerry.compute.attachments.addresses.network import network_of
 from skerry.compute.attachments.interface import SiteFacts
 from skerry.compute.attachments.ports import making, memberships, promises, rows, ways_out
 from skerry.compute.attachments.ports.checks import check as check
-from skerry.compute.attachments.ports.recovery import recover as recover
 from skerry.compute.orders import LaunchOrder
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.filters import DEFAULT_GROUP, FIXED_GROUPS
-from skerry.models.hosts import Guest
 from skerry.models.plans import Network, Plan, Subnet
 from skerry.models.ports import KnownNames, NicSetup, Port, PortRow
 from skerry.models.servers import Server, ServerFlavor
@@ -165,23 +162,3 @@ def describe(reader: Reader, site: SiteFacts, server: Server, blueprint: Bluepri
         return NicSetup(port.mac, port.address, subnet.cidr, subnet.gateway, *details)
 
     return replace(blueprint, ports=tuple(map(setup, server.ports)))
-
-
-# A host passes a guest's frames only on the ports that its site lists. So a copy of a guest that is
-# not its server's has none.
-
-
-def as_found(server: Server, guest: Guest) -> Server:
-    return server
-
-
-def set_aside(tx: Transaction, host: str, guest: Guest) -> Guest:
-    return guest
-
-
-def bring_back(tx: Transaction, host: str, guest: Guest) -> Guest:
-    return guest
-
-
-def release_stray(tx: Transaction, guest: Guest, copies: Sequence[Guest]) -> None:
-    pass

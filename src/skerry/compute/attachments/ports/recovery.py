@@ -5,7 +5,6 @@ Of two things with one address, the younger got it after the older had gone, and
 
 from skerry.compute import claims
 from skerry.compute.attachments.addresses import other_holder
-from skerry.compute.attachments.interface import Evict
 from skerry.compute.attachments.ports import rows
 from skerry.mapper import Transaction, replace
 from skerry.models.hosts import Address, Guest
@@ -13,8 +12,8 @@ from skerry.models.ports import FloatingRow, Outlet, Port, PortRow
 from skerry.models.servers import Server
 
 
-def recover(tx: Transaction, guest: Guest, evict: Evict) -> bool:
-    """It runs before the kind that holds a guest's own address, and makes way for that."""
+def make_way(tx: Transaction, guest: Guest) -> bool:
+    """Before that guest is given its address. False if a port has the better right to it."""
     held = tx.get(Address, guest.address) if guest.address else None
     if held is None or other_holder(tx, held.server_id) is None:
         return True

@@ -1,16 +1,14 @@
 """A server's volumes (docs/internals/volumes.md)."""
 
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from typing import NamedTuple
 
 from skerry.compute import claims
-from skerry.compute.agents.protocol import Blueprint
-from skerry.compute.attachments.interface import Evict, SiteFacts
+from skerry.compute.attachments.interface import SiteFacts
 from skerry.compute.attachments.volumes import copies, rows
 from skerry.compute.orders import Finding, LaunchOrder
 from skerry.mapper import Reader, Transaction, replace
-from skerry.models.hosts import Guest
 from skerry.models.servers import Server, ServerFlavor, site_number_of
 from skerry.models.volumes import DiskOrder, Volume, VolumeClaim
 from skerry.networks import shares
@@ -82,7 +80,7 @@ def release(tx: Transaction, server: Server) -> Server:
         if mount.ends_with_server and volume.task != "detaching":
             rows.delete(tx, volume)
         else:
-            copies.save(tx, rows.freed(tx, volume))
+            copies.save(tx, rows.freed(volume))
     return replace(server, volumes=())
 
 
@@ -99,15 +97,13 @@ def follow(tx: Transaction, server: Server) -> None:
         resting = volume.guest_host if volume.guest_host in names else server.host
         host = max(told)[1] if told else resting
         others = (c.host for c in held if c.host != host and not c.is_removal)
-        volume = copies.with_guest_on(tx, volume, host)
-        copies.save(tx, replace(volume, standby=next(others, None)))
+        copies.save(tx, replace(volume, guest_host=host, standby=next(others, None)))
 
 
 def require_can_follow(reader: Reader, server: Server) -> None:
     """Before it is given another host."""
     for volume in (rows.stored(reader, mount.volume_id) for mount in server.volumes):
-        is_off = all(copies.is_off(reader, name) for name in volume.current)
-        if is_off or (volume.fault and not volume.is_new):
+        if not copies.working(reader, volume.current) or (volume.fault and not volume.is_new):
             raise NoCapacity(
                 f"Volume {volume.id} has no copy that another host could use. Nothing was done. "
                 "Bring its host back, or detach it."
@@ -136,31 +132,3 @@ def check(reader: Reader) -> Iterator[Finding | None]:
             if is_leaked
             else None
         )
-
-
-# A host gives a guest only the volumes that its orders name, and a site restores those from its
-# archives. So a blueprint and a found guest have nothing of them.
-
-
-def describe(reader: Reader, site: SiteFacts, server: Server, blueprint: Blueprint) -> Blueprint:
-    return blueprint
-
-
-def as_found(server: Server, guest: Guest) -> Server:
-    return server
-
-
-def set_aside(tx: Transaction, host: str, guest: Guest) -> Guest:
-    return guest
-
-
-def bring_back(tx: Transaction, host: str, guest: Guest) -> Guest:
-    return guest
-
-
-def release_stray(tx: Transaction, guest: Guest, copies: Sequence[Guest]) -> None:
-    pass
-
-
-def recover(tx: Transaction, guest: Guest, evict: Evict) -> bool:
-    return True

@@ -1,7 +1,7 @@
 """Where a volume's copies are. Every change of a volume ends in `save`, which orders its hosts.
 
-A copy leaves `current` only under a new turn, and the last never does. One that has left is erased
-only once the volume has all its copies again.
+A copy leaves `current` only on its hosts' word and under a new turn, and the last never does. One
+that has left is erased only once the volume has all its copies again.
 """
 
 from collections import Counter
@@ -64,21 +64,10 @@ def without(volume: Volume, names: Iterable[str]) -> Volume:
 
 def torn(reader: Reader, volume: Volume) -> Volume:
     """Its copies may differ in writes that nobody was told of, so one is made from another."""
-    if len(volume.current) < 2 or volume.is_in_doubt:
+    if len(volume.current) < 2:
         return volume
-    kept = (
-        working(reader, volume.current)
-        or [n for n in volume.current if not is_off(reader, n)]
-        or volume.current
-    )[0]
-    others = working(reader, (name for name in volume.current if name != kept))
+    kept, *others = working(reader, volume.current) or volume.current[:1]
     return replace(volume, current=(kept,), joining=next(iter(others), None))
-
-
-def with_guest_on(reader: Reader, volume: Volume, host: str | None) -> Volume:
-    if volume.guest_host not in (None, host) and is_off(reader, volume.guest_host or ""):
-        volume = torn(reader, volume)
-    return replace(volume, guest_host=host)
 
 
 def save(tx: Transaction, volume: Volume) -> Volume:

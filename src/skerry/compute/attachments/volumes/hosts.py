@@ -220,12 +220,8 @@ def _staying(reader: Reader, names: tuple[str, ...]) -> list[str]:
 
 
 def _without_the_lost(tx: Transaction, volume: Volume) -> Volume:
-    """A silent host keeps its copy until the front misses that, and a fenced one until another is
-    within reach."""
+    """Even a fenced host's copy stays current, as the other's host may have died with it."""
     if volume.task == "detaching" and copies.is_off(tx, volume.front):
         volume = rows.detached(tx, volume)
-    if volume.joining and len(copies.working(tx, [volume.front, volume.joining])) < 2:
-        volume = replace(volume, joining=None)
-    if copies.working(tx, volume.current):
-        volume = copies.without(volume, [n for n in volume.current if copies.is_off(tx, n)])
-    return volume
+    is_stuck = volume.joining and len(copies.working(tx, [volume.front, volume.joining])) < 2
+    return replace(volume, joining=None) if is_stuck else volume

@@ -112,10 +112,9 @@ def attach(tx: Transaction, server: Server, volume: Volume, disk: DiskOrder) -> 
     return replace(server, volumes=(*server.volumes, mount))
 
 
-def freed(reader: Reader, volume: Volume) -> Volume:
-    volume = copies.with_guest_on(reader, volume, None)
+def freed(volume: Volume) -> Volume:
     task = volume.task if volume.task == "extending" else "creating" if volume.is_new else None
-    return replace(volume, server_id=None, device="", standby=None, task=task)
+    return replace(volume, server_id=None, device="", guest_host=None, standby=None, task=task)
 
 
 def detached(tx: Transaction, volume: Volume) -> Volume:
@@ -123,7 +122,7 @@ def detached(tx: Transaction, volume: Volume) -> Volume:
     if server := tx.get(Server, volume.server_id or ""):
         kept = tuple(mount for mount in server.volumes if mount.volume_id != volume.id)
         tx.put(server.stamped(tx.now_ms), volumes=kept)
-    return freed(tx, volume)
+    return freed(volume)
 
 
 def delete(tx: Transaction, volume: Volume) -> None:
