@@ -159,3 +159,9 @@ The second also showed a broken message, "The image's data is kept at , from whe
 
 `fleet` 501294 failed again once other changes had moved its timing. Only the candidate of a held-up site knew why it could not lead, so the replica that voted for it
 told clients that it reached no majority. A candidate that awaits its witnesses asks for votes again at each heartbeat, and a voter now takes that as the sign.
+
+## A dead agent's late hellos made its successor a copy
+
+In `volumes` 359, a host was cut off and restarted. Two hellos of its dead agent reached the leader after the new agent's, and two were taken as proof that the older one was alive.
+The live agent then gave up its directory's identity, and the host stayed refused until an operator accepted its disk. The older agent must now repeat a number from its refusal.
+The test is `test_a_dead_agents_late_hellos_do_not_make_its_successor_a_copy`.

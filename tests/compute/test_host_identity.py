@@ -1,13 +1,14 @@
 """A site believes one agent for each host, and only with the directory that holds its guests."""
 
 import pytest
+from msgspec.structs import asdict
 
 from simulation.fleet.client import COMPUTE
 from skerry.agent.agent import MAX_ATTACHES_AT_ONCE, Agent
 from skerry.agent.fake import FakeHypervisor
 from skerry.agent.identity import FILE_NAME
 from skerry.agent.witness import SAVE_GAP_S
-from skerry.compute.agents.protocol import HOLD_S
+from skerry.compute.agents.protocol import HELLO, HOLD_S, Greeting
 from skerry.compute.agents.sessions import ROUND_S
 from skerry.compute.orders import HostSpec
 from skerry.mapper import replace
@@ -15,6 +16,7 @@ from skerry.models.hosts import Host, Hypervisor, SiteSettings
 from skerry.net.rpc import Rpc
 from skerry.net.topology import Identity, Topology
 from skerry.runtime.errors import Conflict
+from skerry.runtime.release import FORMAT
 from tests.compute.sites import HOST_1, HOST_2
 from tests.compute.test_erasing_last import migrate
 from tests.compute.test_restore import back_up, restore
@@ -302,6 +304,28 @@ def test_an_agent_that_was_silent_takes_its_host_back_from_a_copy(site, machine)
     clone.agent.kill()
     site.world.run_for(25)
     assert (site.host(RACK.name).up, kinds(site)) == (True, [])
+
+
+def test_a_dead_agents_late_hellos_do_not_make_its_successor_a_copy(site, machine):
+    dead, identity = machine.agent.program, machine.disk.files[FILE_NAME]
+    known = {"directory": identity.decode(), "run": dead._run_number, "since": dead._attached_since}
+    hello = [Greeting(**asdict(RACK), **known, format=FORMAT)]
+    machine.agent.kill()
+    machine.agent.start()
+
+    async def connect(process):
+        return Rpc(process.runtime, process.network, Topology(site.fleet.groups.values()))
+
+    kernel = site.world.add(Identity("agent", site.name, "what it had sent"), connect)
+    kernel.identity = machine.agent.identity
+    kernel.start()
+    site.world.run_for(3)
+    for _ in range(2):
+        with pytest.raises(Conflict, match="second machine"):
+            kernel.run(kernel.program.call_group(site.name, HELLO, hello, 3))
+    kernel.kill()
+    site.world.run_for(30)
+    assert (machine.disk.files[FILE_NAME], kinds(site)) == (identity, [])
 
 
 def test_neither_is_believed_if_the_copy_has_taken_a_step(site, machine):

@@ -30,7 +30,6 @@ class Contenders:
         self._clock, self._memory_s = clock, memory_s
         self._runs: dict[str, list[int]] = {}
         self._doubled_until: dict[str, float] = {}
-        self._originals: dict[str, tuple[int, int]] = {}
         self._copies: dict[str, int] = {}
 
     def note(self, agent: str, run: int) -> None:
@@ -39,12 +38,8 @@ class Contenders:
             self._doubled_until[agent] = self._clock.monotonic() + self._memory_s
         self._runs[agent] = [*(each for each in runs if each != run), run][-RUNS_KEPT:]
 
-    def unmask(self, agent: str, original: int, copy: int) -> bool:
-        """It takes two hellos, as one may have been on its way when its agent died."""
-        if is_sure := self._originals.get(agent) == (original, copy):
-            self._copies[agent] = copy
-        self._originals[agent] = original, copy
-        return is_sure
+    def unmask(self, agent: str, copy: int) -> None:
+        self._copies[agent] = copy
 
     def is_copy(self, agent: str, run: int) -> bool:
         return self._copies.get(agent) == run

@@ -42,6 +42,8 @@ class Greeting(HostSpec, frozen=True, omit_defaults=True):
     keeps_archive: bool = False
     # It knows that the site has gone back, and is offering that archive.
     is_offering: bool = False
+    # The `run` of the other agent for which its last hello was refused.
+    rival: int = 0
 
 
 class Welcome(msgspec.Struct, frozen=True):

@@ -216,9 +216,11 @@ class Sessions:
                 refused = await self._refuse(peer, shared, "second_agent")
                 if rival and rival.directory == directory and 0 < specs[0].since <= rival.since:
                     # Its own copy was believed while it was silent, or reached a new leader first.
-                    if self._contenders.unmask(rival.agent, run, rival.run):
+                    # It must repeat what it is told, as a dead agent's hellos may all come late.
+                    if specs[0].rival == rival.run:
+                        self._contenders.unmask(rival.agent, rival.run)
                         self.reattach(name)
-                    raise refused
+                    raise Conflict(refused.message, rival=rival.run)
                 if wrong or not directory:
                     raise refused
                 return False
