@@ -27,6 +27,7 @@ Dropping both would need a third exchange and a bound on a message's age.
 
 - A move first freed the volume's quota at one site and took it again at the other. In the outside record's first run, another create took it in between, so six volumes stood under a limit of five, and the attachment was refused.
   Charging both sites for a moment would refuse a move at a full quota. So the first site sets the allowance aside, and returns it for the second once the volume is there.
+- A host that returned with an old data directory was believed, as only guests' steps dated a directory, and its stale copy then overwrote the good one. A volume's order now dates it too.
 - After a restore with no archive, a volume was rightly marked as failed, but an evacuation still gave it a new turn, under which a stale copy was served. Such a volume now gets no orders.
 - A launch that put a copy on its guest's host wrote that host's record back as it had read it, and so lost the copy's room. 28 of the first 30 seeds showed it.
 - A front whose own copy had been dropped kept the stale file for as long as the guest stayed, as an order to erase also ended a host's other parts. 3 of 30 seeds showed it.

@@ -1,5 +1,7 @@
 """Volumes on hosts that fail, leave or are forgotten."""
 
+from copy import deepcopy
+
 import pytest
 
 from simulation.fleet.racks import add_rack
@@ -172,3 +174,34 @@ def test_either_host_is_enough_if_both_die_and_one_is_fenced(rack):
     rack.storage.hosts[first].host.start()
     rack.site.change(first, fenced=False)
     assert rack.writes_after(30)
+
+
+def test_a_host_with_an_old_disk_is_refused_and_then_its_copy_is_made_again(rack):
+    copies = rack.storage.hosts[second := rack.volume.current[1]]
+    agent = copies.host.agent
+    rack.writes_after(10)
+    old = deepcopy((agent.drive.files, copies.orders, copies.files))
+    rack.cinder.extend(rack.id, 2).expect(202)
+    assert rack.writes_after(15)
+    agent.kill()
+    agent.drive.files, copies.orders, copies.files = old
+    agent.start()
+    rack.world.run_for(1)
+    assert rack.site.host(second).refusal == "incomplete_disk"
+    rack.site.run(rack.site.hosts.accept_disk(None, rack.site.host(second)))
+    assert second not in rack.volume.current
+    assert rack.writes_after(30)
+    rack.assert_whole()
+
+
+def test_a_volume_that_is_detached_from_two_dead_hosts_needs_only_one_of_them(rack):
+    first, second = rack.volume.current
+    for name in (first, second):
+        rack.storage.hosts[name].power_off()
+        rack.site.change(name, fenced=True)
+    rack.cinder.detach(rack.id, rack.server_id).expect(202)
+    rack.storage.hosts[second].host.start()
+    rack.site.change(second, fenced=False)
+    rack.world.run_for(5)
+    rack.cinder.attach(rack.id, rack.site.tenant.boot()).expect(200)
+    assert rack.writes_after(10)

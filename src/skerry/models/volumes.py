@@ -84,6 +84,8 @@ class VolumeReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     error: str | None = None
     # If the host has stored a higher turn than the order's, that turn. It then does nothing.
     later_turn: int = 0
+    # With `is_torn`: the copy that is the likeliest not to have gone back, if the front can tell.
+    keeps: str = ""
 
 
 class NewVolume(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):

@@ -31,6 +31,8 @@ _ROUTINE_FINDINGS |= {
     "fake_guest",
     "unfiltered",
     "split_group",
+    "short_volume",
+    "failed_volume",
     "short_set",
     "lost_set",
 }

@@ -79,6 +79,8 @@ ADVICE = {
     "unknown_guest": "A restore leaves these. If nobody needs it: `skerry host remove-guest`.",
     "missing_guest": "Rebuild or delete the server.",
     "split_group": "A restore forgot a fence. Migrate the members on one host to the other.",
+    "short_volume": "Bring its host back, or fence that. The site needs a host with room for it.",
+    "failed_volume": "Mend its image or its host's disk, and restart that agent. Or delete it.",
     "short_set": "`GET /fleet/v1/server-sets/ID` says more. It may need quota or room at the site.",
     "lost_set": "If the set or its project is gone, nothing else will delete these servers.",
     "short_room": "Return a host to service, or free some room. The reserve then takes it.",

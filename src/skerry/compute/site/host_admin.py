@@ -11,6 +11,7 @@ from typing import Any
 from skerry.compute.agents import host_identity
 from skerry.compute.agents.sessions import RECHECK, RECHECK_WAIT_S, Sessions
 from skerry.compute.attachments.addresses.network import Network, network_of
+from skerry.compute.attachments.volumes import copies
 from skerry.compute.orders import (
     Emptied,
     Finding,
@@ -112,7 +113,9 @@ def serve_host_admin(
 
     def accept_disk(tx: Transaction, name: str) -> Host:
         sessions.check_liveness(tx, name)
-        return host_identity.accept_disk(tx, name)
+        host_identity.accept_disk(tx, name)
+        copies.distrust(tx, name)
+        return hosts.existing(tx, name)
 
     def remove(tx: Transaction, name: str) -> None:
         hosts.remove(tx, name)

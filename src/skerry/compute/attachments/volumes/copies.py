@@ -62,11 +62,12 @@ def without(volume: Volume, names: Iterable[str]) -> Volume:
     )
 
 
-def torn(reader: Reader, volume: Volume) -> Volume:
+def torn(reader: Reader, volume: Volume, keeps: str) -> Volume:
     """Its copies may differ in writes that nobody was told of, so one is made from another."""
     if len(volume.current) < 2:
         return volume
-    kept, *others = working(reader, volume.current) or volume.current[:1]
+    names = working(reader, volume.current) or volume.current[:1]
+    kept, *others = sorted(names, key=lambda name: name != keeps)
     return replace(volume, current=(kept,), joining=next(iter(others), None))
 
 
@@ -103,6 +104,13 @@ def release(tx: Transaction, claim: VolumeClaim) -> None:
     else:
         tx.delete(claim)
     claims.count_copy(tx, claim.host, -claim.reserved_gb)
+
+
+def distrust(tx: Transaction, name: str) -> None:
+    """Its disk is another, or an old one, so each copy there is made again, but for a last one."""
+    for claim in tx.query(VolumeClaim).where(host=name).all():
+        if (volume := tx.get(Volume, claim.volume_id)) and not volume.is_in_doubt:
+            save(tx, without(volume, [name]))
 
 
 def forget_host(tx: Transaction, name: str) -> None:

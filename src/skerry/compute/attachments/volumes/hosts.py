@@ -184,7 +184,11 @@ def _after_failure(tx: Transaction, volume: Volume, report: VolumeReport) -> Vol
     if volume.current == (report.host,) and report.host in failed:
         return replace(volume, fault=_LOST, joining=None)
     volume = copies.without(volume, failed)
-    return replace(copies.torn(tx, volume), turn=tx.revision) if report.is_torn else volume
+    return (
+        replace(copies.torn(tx, volume, report.keeps), turn=tx.revision)
+        if report.is_torn
+        else volume
+    )
 
 
 def _after_error(tx: Transaction, volume: Volume, error: str) -> Volume:
