@@ -16,6 +16,6 @@ No image is excused, and the time limit is the same. This has had no second read
 
 ## What is left
 
-- The refusal says "Mend that", which only the dead site could. It should say that the region awaits this site.
+- The refusal now names the region that is restoring, but leaves it to the doctor to say whom that awaits.
 - The flag is wider than the need, as it would also give up an image with no copy. The command could retire first and have the copy made afterwards.
 - Or a copy could name the set that it last counted for, so that the region salvages with one site silent. That needs the model first.

@@ -40,7 +40,8 @@ async def hand_over(crew: Crew, site: str, give_up: bool) -> list[str]:
             return None
         _refuse_to_lose(site, alone, survey.unseen_regions())
         if not (copying := await survey.add_keepers()):
-            _refuse_one_copy(site, survey.short_of_copies())
+            short = survey.short_of_copies()
+            _refuse_one_copy(site, short, survey.restoring_homes(short))
             return None
         await asyncio.sleep(LOOK_AGAIN_S)
         return f"{listed(copying)} has yet to copy them. {site} is not retired until then."
@@ -69,12 +70,17 @@ def _refuse_to_lose(site: str, alone: list[Kept], unseen: set[str]) -> None:
     )
 
 
-def _refuse_one_copy(site: str, short: list[Kept]) -> None:
+def _refuse_one_copy(site: str, short: list[Kept], restoring: set[str]) -> None:
+    cause = "No other site that serves has room, or their region is down. Mend that."
+    if restoring:
+        cause = (
+            f"{listed(restoring)} is restoring, and has no copy made until that ends. If `skerry "
+            f"doctor` says that it awaits only {site}, this retirement is what will end it."
+        )
     if short:
         raise Conflict(
-            f"Only one site would have the data of these images: {_named(short)}. No other site "
-            f"that serves has room, or their region is down. {site} was not retired. Mend that, "
-            "and run this again. To go on with one copy, give --give-up-data."
+            f"Only one site would have the data of these images: {_named(short)}. {cause} {site} "
+            "was not retired. Run this again later. To go on with one copy, give --give-up-data."
         )
 
 
@@ -93,6 +99,7 @@ class _Survey:
         self.images: dict[str, Kept] = {}
         # The groups whose whole catalog was read.
         self._heard: set[str] = set()
+        self._restoring: set[str] = set()
         # By site, and then by node.
         self._stocks: dict[str, dict[str, Stock]] = {}
         self._serves: dict[str, bool] = {}
@@ -127,6 +134,9 @@ class _Survey:
         others = sum(site.name != self._site for site in self._topology.served_sites())
         least = min(KEEPING_SITES, others)
         return [image for image in self.images.values() if len(self.holders(image)) < least]
+
+    def restoring_homes(self, images: list[Kept]) -> set[str]:
+        return self._restoring & {home_of(self._topology, image.id).name for image in images}
 
     def _claimants(self, site: str, file: ImageFile) -> list[str]:
         stocks = self._stocks.get(site, {})
@@ -206,8 +216,7 @@ class _Survey:
                     self._note(image)
                 if (cursor := page.cursor) is None:
                     break
-            if not page.is_restoring:
-                self._heard.add(group)
+            (self._restoring if page.is_restoring else self._heard).add(group)
 
     def _note(self, image: Kept) -> None:
         """One group's copy may be older than another's."""
