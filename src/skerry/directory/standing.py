@@ -205,7 +205,10 @@ class Standing:
                 held, give_up_at = now_held, self._now() + NO_HEADWAY_S
             elif self._now() > give_up_at:
                 return False
-            await asyncio.sleep(POLL_S)
+            # A look at 250 logs takes milliseconds, and a whole fleet may be starting.
+            revision, again_at = homes.local.revision, self._now() + NEXT_AFTER_S
+            while homes.local.revision == revision and self._now() < again_at:
+                await asyncio.sleep(POLL_S)
         return is_sure
 
 
