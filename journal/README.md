@@ -163,6 +163,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [How the directory reaches every site](design/directory.md)
 - [The directory travels on one beat a second, and its fallbacks share a budget](design/directory-beat.md)
 - [What a project costs a large fleet](design/cheaper-projects.md)
+- [The peak on 2,000 sites](design/two-thousand-sites.md)
 - [A region shows nothing until its trustees have it](design/directory-at-the-trustees.md)
 - [Forgetting the directory's deletions](design/forgetting-deletions.md)
 - [Tokens that a stolen site cannot turn into an admin's](design/tokens.md). *Partly superseded.*

@@ -56,3 +56,8 @@ A site's record is homed by its name, and its number is a claimed name. So one o
 - **Sites are now the larger cost.** Each stores every project, for about 7 ms a second at 100 a second with warm caches, and 12 to 20 with cold ones. Only a partial copy would change that much.
 - An idle region's leader spends 10 ms a second on its 66 questions and answers. Cheaper stamps halved their part of its profile, which did not show in the whole.
 - Nearly every change reaches a region twice, as a question is held while the other way brings it.
+
+## The start
+
+A node that was catching up with the regions read every log's position 50 times a second. We estimate that at a tenth of a core among 250 regions, on each of 11,000 starting nodes.
+It now looks again when its copy has changed, or after 0.25 s. As 250 simulated sites started, those looks fell from 13,787 to 1,871, and the start took no longer.
