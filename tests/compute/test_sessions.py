@@ -1,6 +1,7 @@
 """The site's side of the agent protocol, spoken by hand in the agent's place."""
 
 import pytest
+from msgspec.structs import asdict
 
 from benchmarks.lives import give_each_host_an_agent
 from skerry.compute.agents import feed
@@ -12,6 +13,7 @@ from skerry.compute.agents.protocol import (
     HOLD_S,
     SETUP,
     Exchange,
+    Greeting,
     Inventory,
     Report,
 )
@@ -21,6 +23,7 @@ from skerry.models.servers import Server
 from skerry.net.rpc import Rpc
 from skerry.net.topology import Identity, Topology
 from skerry.runtime.errors import Conflict, Forbidden
+from skerry.runtime.release import FORMAT
 from skerry.store import transactions
 from tests.compute.sites import HOST_1, HOST_2, Site
 
@@ -42,7 +45,7 @@ class Puppet:
         return self.process.run(self.process.program.call(leader, method, request, 5))
 
     def hello(self):
-        welcome = self.call(HELLO, [self.spec])
+        welcome = self.call(HELLO, [Greeting(**asdict(self.spec), format=FORMAT)])
         self.session, self.revision = welcome.session, welcome.revision
 
     def attach(self, guests=()):

@@ -21,6 +21,8 @@ RIGHTS = {
     "images.end_upload": SITES,
     "images.can_end_uploads": SITES,
     "images.choose_keepers": SITES,
+    # A hub takes only itself off an image's keepers.
+    "images.leave_keepers": SITES,
     # Before a site is retired.
     "images.kept_at": OPERATOR,
     "images.stock": OPERATOR,
