@@ -67,7 +67,8 @@ def enter_own_network(address: str | None = None) -> Callable[[], None]:
     left_behind.submit(os.getpid).result()
     if ctypes.CDLL(None).unshare(_CLONE_NEWNET):
         raise Invalid("This lab's guests have networks, so start it as root.")
-    _ip("link", "add", BRIDGE, "up", "type", "bridge")
+    # It would otherwise take a port's MAC address, and change that when the port's host dies.
+    _ip("link", "add", BRIDGE, "up", "address", f"06:{os.urandom(5).hex(':')}", "type", "bridge")
     if address:
         _ip("address", "add", f"{address}/24", "dev", BRIDGE)
         _ip("route", "add", str(_BETWEEN_HOSTS), "via", f"{address.rpartition('.')[0]}.254")
