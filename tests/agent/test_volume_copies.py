@@ -1,6 +1,7 @@
 """Who may write a host's copy of a volume. The daemon is real, and the links are stand-ins."""
 
 import asyncio
+import os
 import subprocess
 from types import SimpleNamespace
 
@@ -106,6 +107,15 @@ def test_it_is_marked_until_its_last_session_is_closed(holder):
     assert last.was_marked
     holder.ask(FIRST, CLOSE, ("holder", "id", last.key))
     assert not holder.open(FIRST, 1).was_marked
+
+
+def test_a_copy_that_was_cut_short_is_not_filled_up_with_zeros(holder):
+    holder.open(FIRST, 1, True)
+    holder.obey(replace(MOVED, size_gb=2))
+    os.truncate(holder.file, 1 << 29)
+    with pytest.raises(Conflict):
+        holder.open(SECOND, 2)
+    assert holder.file.stat().st_size == 1 << 29
 
 
 def test_a_lost_copy_is_never_made_again_blank(holder):

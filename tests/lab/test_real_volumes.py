@@ -1,9 +1,10 @@
 """A real guest counts on a volume for a client, while what keeps its copies fails."""
 
-import filecmp
 import os
 import re
 import signal
+import subprocess
+import time
 from contextlib import ExitStack, suppress
 
 import pytest
@@ -18,8 +19,9 @@ from tests.lab.waiting import eventually
 
 pytestmark = pytest.mark.slow
 
+HEADER_BYTES = 1 << 16
 VOLUMES = "/volume/v3/volumes"
-COUNT_AT = 131072 * 512
+COUNT_AT = HEADER_BYTES + 131072 * 512
 # Whenever the disk with that serial changes, it says its size and first word, and writes another.
 WATCHES = """#!/bin/sh
 while usleep 200000; do
@@ -88,7 +90,8 @@ class Rooted(WithVolume, Counter):
     def copies_are_alike(self):
         self.act(self.id, "pause").expect(202)
         self.wait_for(self.id, "PAUSED")
-        return filecmp.cmp(*(self.kept_on(host) / "data.raw" for host in AGENTS), shallow=False)
+        files = (self.kept_on(host) / "data.raw" for host in AGENTS)
+        return subprocess.run(["cmp", f"--ignore-initial={HEADER_BYTES}", *files]).returncode == 0
 
 
 @pytest.fixture
@@ -111,19 +114,25 @@ def test_a_volume_is_attached_grown_detached_and_erased(make):
     def attach():
         send("POST", attachments, {"volumeAttachment": {"volumeId": volume_id}}).expect(200)
 
+    def extend(size):
+        send("POST", f"{VOLUMES}/{volume_id}/action", {"os-extend": {"new_size": size}}).expect(202)
+
     def sees(line, status):
         hosts.await_status(status)
         hosts.wait_for(server_id, "ACTIVE", line)
 
     attach(), sees("1: 1 GB with ''.", "in-use")
-    send("POST", f"{VOLUMES}/{volume_id}/action", {"os-extend": {"new_size": 2}}).expect(202)
-    sees("2: 2 GB with 'word-1'.", "in-use")
+    extend(2), sees("2: 2 GB with 'word-1'.", "in-use")
+    hosts.act(server_id, "suspend").expect(202), hosts.wait_for(server_id, "SUSPENDED")
+    extend(3), hosts.await_status("in-use")
+    hosts.act(server_id, "resume").expect(202)
+    sees("3: 3 GB with 'word-2'.", "in-use")
     send("DELETE", f"{attachments}/{volume_id}").expect(202)
-    sees("3: no disk.", "available")
+    sees("4: no disk.", "available")
     assert not any(hosts.daemon(host, kind) for host in AGENTS for kind in ("copy", "front"))
-    attach(), sees("4: 2 GB with 'word-2'.", "in-use")
+    attach(), sees("5: 3 GB with 'word-3'.", "in-use")
     hosts.admin.send("POST", f"{SERVERS}/{server_id}/action", {"migrate": None}).expect(202)
-    hosts.wait_for(server_id, "VERIFY_RESIZE", "1: 2 GB with 'word-4'.")
+    hosts.wait_for(server_id, "VERIFY_RESIZE", "1: 3 GB with 'word-5'.")
     hosts.tenant.delete(SITE, server_id)
     hosts.await_status("available")
     logs = "".join(hosts.lab.folder.log(agent).read_text() for agent in AGENTS.values())
@@ -160,6 +169,22 @@ def test_no_daemon_or_host_takes_a_synced_write_with_it(make, tmp_path):
     guest.mends()
     assert guest.running_on(guest.id) == [other]
     assert guest.copies_are_alike()
+
+
+def test_a_host_that_returns_with_an_old_disk_waits_for_the_other_copy(make, tmp_path):
+    guest = make(Rooted, tmp_path)
+    own, other, old = guest.host_of(guest.id), guest.other_host(), tmp_path / "old.raw"
+    subprocess.run(["cp", guest.kept_on(own) / "data.raw", old], check=True)
+    time.sleep(2), guest.goes_on()
+    guest.lab.kill(own, other)
+    old.replace(guest.kept_on(own) / "data.raw")
+    guest.lab.start(own)
+    eventually(lambda: "Cannot reach" in guest.lab.folder.log(AGENTS[own]).read_text())
+    time.sleep(1)
+    assert guest.current() == {own, other}
+    guest.lab.start(other)
+    guest.goes_on()
+    assert guest.has_every_count(other)
 
 
 def test_a_live_migration_takes_it_along_whenever_its_front_dies(make, tmp_path):

@@ -60,6 +60,8 @@ class VolumeOrder(msgspec.Struct, frozen=True, array_like=True, gc=False):
     erases: bool = False
     # Of the other hosts above, as `Hypervisor.address`.
     addresses: dict[str, str] = {}
+    # Those of `current` that are declared off. The front does not wait to hear how new they are.
+    fenced: tuple[str, ...] = ()
 
 
 class VolumeReport(msgspec.Struct, frozen=True, array_like=True, gc=False):

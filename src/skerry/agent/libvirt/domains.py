@@ -202,6 +202,8 @@ class Domains:
             if not domain.isActive():
                 domain.createWithFlags(libvirt.VIR_DOMAIN_START_PAUSED)
                 self.confine(host, guest)
+                for disk in volumes:  # It may have grown while the guest's memory was saved.
+                    domain.blockResize(disk.device, disk.size >> 10)
             _drop_saved_memory(domain)
             if domain.state()[0] == libvirt.VIR_DOMAIN_PMSUSPENDED:
                 before_running()

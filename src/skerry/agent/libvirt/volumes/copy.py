@@ -2,6 +2,9 @@
 
 Each session has a daemon, a port and a key of its own, so no earlier writer can come back. A copy
 is marked from a session's start until its front says that every write has reached every copy.
+
+Its file begins with a header. The front writes an ever higher stamp there, so a copy whose host
+has come back with an old disk is behind the others. The header also has the volume's size.
 """
 
 import asyncio
@@ -20,6 +23,7 @@ from skerry.runtime.disk import DirectoryDisk, private_opener, sync_directory
 from skerry.runtime.errors import Conflict
 
 EXPORT = "copy"
+HEADER_BYTES, SECTOR = 1 << 16, 512
 # The last front hears of a new turn when the copy does, and has so long to end its session.
 CLOSE_WITHIN_S = 2.0
 
@@ -37,6 +41,9 @@ class Ticket(Struct, frozen=True):
     key: str
     # Its last session was not closed, so it may have a write that another copy lacks.
     was_marked: bool
+    stamp: int
+    # It has been written since its agent started, so it is not an old copy that was put back.
+    is_fresh: bool
 
 
 OPEN = Method[Opening, Ticket]("volume.open", Opening, Ticket)
@@ -49,11 +56,14 @@ class Copy:
         self.file, self._mark, self._disk = directory / "data.raw", directory / "session", disk
         self._daemon = StorageDaemon(directory / "copy")
         self.lock = asyncio.Lock()
+        self._first_stamp = -1 if self._daemon.is_running else self._number_at(0)
 
     async def open(self, asked: Opening, size: int, listener: socket.socket, key: str) -> Ticket:
-        if not (asked.may_be_blank or self.file.exists()):
-            raise Conflict(f"{asked.host} has lost its copy.")
         daemon, was_marked = self._daemon, self._mark.exists()
+        await daemon.kill()
+        if not (asked.may_be_blank or await in_thread(self.is_whole)):
+            raise Conflict(f"{asked.host} has lost its copy, or part of it.")
+        stamp = await in_thread(self._number_at, 0)
         await asyncio.gather(
             daemon.start(listener, {asked.host: key}),
             self._disk.replace(self._mark.name, [key.encode()]),
@@ -62,7 +72,7 @@ class Copy:
         file = {"driver": "file", "filename": str(self.file.absolute()), "discard": "unmap"}
         await daemon.ask("blockdev-add", node_name=EXPORT, **file)
         await daemon.export(EXPORT, EXPORT, writable=True, writethrough=True)
-        return Ticket(listener.getsockname()[1], key, was_marked)
+        return Ticket(listener.getsockname()[1], key, was_marked, stamp, stamp != self._first_stamp)
 
     async def close(self, key: str) -> None:
         async with self.lock:
@@ -83,12 +93,24 @@ class Copy:
         await self.shut(awaits_close=False)
         await self._disk.remove(self.file.name)
 
+    def is_whole(self) -> bool:
+        with suppress(OSError):
+            return 0 < self._number_at(SECTOR) <= self.file.stat().st_size - HEADER_BYTES
+        return False
+
+    def _number_at(self, offset: int) -> int:
+        with suppress(FileNotFoundError), self.file.open("rb") as file:
+            return int.from_bytes(os.pread(file.fileno(), 8, offset))
+        return 0
+
     def _grow(self, size: int) -> None:
-        with open(self.file, "ab", opener=private_opener) as file:
-            if file.tell() < size:
-                file.truncate(size)
+        if self._number_at(SECTOR) < size or not self.is_whole():
+            with open(private_opener(self.file, os.O_RDWR | os.O_CREAT), "r+b") as file:
+                file.truncate(HEADER_BYTES + size)
                 os.fsync(file.fileno())
-                sync_directory(self.file.parent)
+                os.pwrite(file.fileno(), size.to_bytes(8), SECTOR)
+                os.fsync(file.fileno())
+            sync_directory(self.file.parent)
 
 
 def listen(host: str, ports: tuple[int, int]) -> socket.socket:

@@ -46,7 +46,6 @@ def _reconnect(qemu: Monitor, disk: VolumeDisk) -> bool:
     for _ in range(3):
         qemu("human-monitor-command", command_line=f'qemu-io {node["node-name"]} "read -q 0 512"')
     with suppress(GuestFailure):
-        if node["image"]["virtual-size"] < disk.size:
-            qemu("block_resize", node_name=node["node-name"], size=disk.size)
+        qemu("block_resize", node_name=node["node-name"], size=disk.size)
         return True
     return False

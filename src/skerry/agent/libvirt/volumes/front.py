@@ -3,6 +3,7 @@
 import asyncio
 import socket
 import struct
+import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from pathlib import Path
@@ -13,14 +14,22 @@ from msgspec import Struct
 
 from skerry.agent.driver import GuestFailure
 from skerry.agent.libvirt import users
-from skerry.agent.libvirt.volumes.copy import CLOSE, EXPORT, OPEN, Opening, Ticket
+from skerry.agent.libvirt.volumes.copy import (
+    CLOSE,
+    EXPORT,
+    HEADER_BYTES,
+    OPEN,
+    SECTOR,
+    Opening,
+    Ticket,
+)
 from skerry.agent.libvirt.volumes.storage_daemon import StorageDaemon
 from skerry.net.addresses import split_address
 from skerry.net.rpc import Method
-from skerry.runtime.errors import SkerryError
+from skerry.runtime.errors import Conflict, SkerryError
 
-# A copy that takes longer over a read is left out.
-PROBE_WITHIN_S = 4.0
+# A copy that takes longer over a stamp is left out.
+STAMP_WITHIN_S = 4.0
 # The export of a volume that no guest has.
 NOBODY = "nobody"
 
@@ -52,6 +61,8 @@ class Plan(Struct, frozen=True):
 class Session(Struct, frozen=True):
     plan: Plan
     keys: dict[str, str]
+    # Of its stamps, over its machine's clock.
+    ahead_ms: int
 
 
 class Broken(Exception):
@@ -69,7 +80,7 @@ class Front:
         with suppress(OSError, msgspec.DecodeError):
             self.session = msgspec.json.decode(self._saved.read_bytes(), type=Session)
 
-    async def open(self, plan: Plan, addresses: dict[str, str]) -> None:
+    async def open(self, plan: Plan, addresses: dict[str, str], fenced: tuple[str, ...]) -> None:
         async def open_at(host: str) -> Ticket | SkerryError:
             asked = Opening(host, plan.volume_id, plan.turn, host in plan.blank)
             try:
@@ -84,11 +95,7 @@ class Front:
         )
         tickets = {host: each for host, each in answers.items() if isinstance(each, Ticket)}
         try:
-            if refusals := {host: each for host, each in answers.items() if host not in tickets}:
-                raise Broken(next(iter(refusals.values())), tuple(refusals))
-            written = [tickets[host] for host in plan.copies if host not in plan.blank]
-            if len(written) > 1 and all(ticket.was_marked for ticket in written):
-                raise Broken("Its last writer did not end cleanly.", is_torn=True)
+            _compare(plan, answers, fenced)
             await self._start(plan, tickets, addresses)
         except (Broken, GuestFailure, OSError):
             await self.kill()
@@ -106,7 +113,7 @@ class Front:
             await ask("object-add", id=f"tls{number}", username=host, **creds)
             server = {"type": "inet", "host": split_address(where[host])[0]}
             server["port"] = str(tickets[host].port)
-            # A mirror shares its target with nobody, so that has a second connection for probes.
+            # A mirror shares its target with nobody, so that has a second connection for stamps.
             for node in (f"copy{number}", *["target"] * (host not in plan.copies)):
                 try:
                     named = {"node_name": node, "tls_creds": f"tls{number}"}
@@ -116,26 +123,31 @@ class Front:
         children = [f"copy{number}" for number in range(len(plan.copies))]
         quorum = {"children": children, "vote_threshold": len(children), "read_pattern": "fifo"}
         await ask("blockdev-add", driver="quorum", node_name="all", **quorum)
+        await ask("blockdev-add", driver="raw", node_name="disk", file="all", offset=HEADER_BYTES)
         for number in range(len(plan.hosts)):
-            await self._daemon.export(f"copy{number}", f"copy{number}")
-        await self._daemon.export("all", plan.server_id or NOBODY, writable=True)
+            await self._daemon.export(f"copy{number}", f"copy{number}", writable=True)
+        ahead_ms = 1 + max(ticket.stamp for ticket in tickets.values()) - _now_ms()
+        await self._stamp(session := Session(plan, keys, ahead_ms))
+        await self._daemon.export("disk", plan.server_id or NOBODY, writable=True)
         if plan.is_rebuilding:
             mirror = {"device": "all", "target": "target", "copy_mode": "write-blocking"}
             await ask("blockdev-mirror", job_id="rebuild", sync="full", **mirror)
-        self._saved.write_bytes(msgspec.json.encode(session := Session(plan, keys)))
+        self._saved.write_bytes(msgspec.json.encode(session))
         self.session = session
 
-    async def check(self, plan: Plan, probes: bool) -> None:
+    async def check(self, session: Session, stamps: bool) -> None:
         if not self._daemon.is_running:
             raise Broken("Its front's daemon has ended.")
-        self._check_events(plan)
-        if probes:
-            heard = await asyncio.gather(
-                *(_can_read(self.socket, n) for n in range(len(plan.hosts)))
-            )
-            if silent := tuple(h for h, ok in zip(plan.hosts, heard, strict=True) if not ok):
-                # If all are, it is the front's own daemon that has stopped.
-                raise Broken("A copy does not answer.", silent if any(heard) else ())
+        self._check_events(session.plan)
+        if stamps:
+            await self._stamp(session)
+
+    async def _stamp(self, session: Session) -> None:
+        hosts, stamp = session.plan.hosts, session.ahead_ms + _now_ms()
+        heard = await asyncio.gather(*(_takes(self.socket, n, stamp) for n in range(len(hosts))))
+        if silent := tuple(host for host, is_ok in zip(hosts, heard, strict=True) if not is_ok):
+            # If all are, it may be the front's own daemon that has stopped.
+            raise Broken("A copy does not answer.", silent if any(heard) else ())
 
     def _check_events(self, plan: Plan) -> None:
         for event in self._daemon.events("QUORUM_REPORT_BAD"):
@@ -153,11 +165,12 @@ class Front:
     async def close(self) -> None:
         """Let the writes in flight end. If it returns, they have all reached every copy."""
         if session := self.session:
-            await self._daemon.ask("nbd-server-stop")
+            await self._daemon.ask("block-export-del", id="disk", mode="hard")
+            await self._daemon.await_message("event", "BLOCK_EXPORT_DELETED")
             if session.plan.is_rebuilding and self.has_rebuilt:
                 await self._daemon.ask("block-job-cancel", device="rebuild")
                 await self._daemon.await_message("event", "BLOCK_JOB_COMPLETED")
-            self._check_events(session.plan)
+            await self.check(session, stamps=True)
             await self.kill()
             await self._unmark(session.plan, session.keys)
 
@@ -180,19 +193,44 @@ def listen_for_guest(path: Path, server_id: str | None) -> socket.socket:
     return listener
 
 
-async def _can_read(path: Path, number: int) -> bool:
-    """As an NBD client, it reads a sector of one copy."""
+def _compare(plan: Plan, answers: dict[str, Ticket | SkerryError], fenced: tuple[str, ...]) -> None:
+    """Raises unless every copy has opened, and all that have data are alike."""
+    written = [host for host in plan.copies if host not in plan.blank]
+    tickets = {host: each for host in written if isinstance(each := answers[host], Ticket)}
+    if refusals := {host: each for host, each in answers.items() if isinstance(each, SkerryError)}:
+        # A silent copy may be the only one that has every write.
+        may_go = any(ticket.is_fresh for ticket in tickets.values())
+        failed = (
+            host
+            for host, error in refusals.items()
+            if may_go or host in fenced or host not in written or isinstance(error, Conflict)
+        )
+        raise Broken(next(iter(refusals.values())), tuple(failed))
+    is_torn = len(tickets) > 1 and all(ticket.was_marked for ticket in tickets.values())
+    ranks = {host: (each.stamp, is_torn and each.is_fresh) for host, each in tickets.items()}
+    if behind := tuple(host for host, rank in ranks.items() if rank < max(ranks.values())):
+        raise Broken("A copy may be older than another.", behind)
+    if is_torn:
+        raise Broken("Its last writer did not end cleanly.", is_torn=True)
+
+
+def _now_ms() -> int:
+    """A session outlives its agent, and this clock does too."""
+    return time.monotonic_ns() // 1_000_000
+
+
+async def _takes(path: Path, number: int, stamp: int) -> bool:
+    """As an NBD client, it writes the first sector of one copy."""
     name = f"copy{number}".encode()
     choice = struct.pack(">I8sII", 3, b"IHAVEOPT", 1, len(name)) + name
-    read = struct.pack(">IHHQQI", 0x25609513, 0, 0, 0, 0, 512)
+    write = struct.pack(">IHHQQIQ504x", 0x25609513, 0, 1, 0, 0, SECTOR, stamp)
     with suppress(OSError, EOFError):
-        async with asyncio.timeout(PROBE_WITHIN_S):
+        async with asyncio.timeout(STAMP_WITHIN_S):
             reader, writer = await asyncio.open_unix_connection(path)
             try:
-                writer.write(choice + read)
+                writer.write(choice + write)
                 # The greeting, the export's size and flags, and a reply with its error.
-                has_failed = any((await reader.readexactly(18 + 10 + 16))[32:36])
-                return not has_failed and bool(await reader.readexactly(512))
+                return not any((await reader.readexactly(18 + 10 + 16))[32:36])
             finally:
                 writer.close()
     return False

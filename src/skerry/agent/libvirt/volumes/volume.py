@@ -28,7 +28,7 @@ from skerry.runtime import Runtime
 from skerry.runtime.disk import DirectoryDisk
 
 STATE = "volume.json"
-LOOK_EVERY_S, PROBE_EVERY_S = 0.2, 1.0
+LOOK_EVERY_S, STAMP_EVERY_S = 0.2, 1.0
 # After a fault, a front waits so long for its site's answer before it tries the same turn again.
 RETRY_S = 2.0
 
@@ -73,7 +73,7 @@ class Volume:
         self._is_stored, self._reported = (directory / STATE).exists(), VolumeReport("", "", 0)
         self._tasks: dict[str, tuple[object, asyncio.Task[str | None]]] = {}
         self._plugged: VolumeDisk | None = None
-        self._probe_at = 0.0
+        self._stamp_at = 0.0
         # In this turn: what last broke, and whether that was the copy that was joining.
         self._fault: Broken | None = None
         self._has_lost_joiner = False
@@ -132,11 +132,13 @@ class Volume:
                     has_joined = order.joining is not None and self._is_whole(order)
                     self._report(replace(done, failed=self._failed(order), has_joined=has_joined))
             except Broken as broken:
+                is_repeated = self._fault is not None
                 await self._note_fault(order, broken)
                 failed, is_torn = self._failed(order), broken.is_torn
                 if failed or is_torn:
                     self._report(replace(done, failed=failed, is_torn=is_torn))
-                pause_s = RETRY_S if (failed or is_torn) and not self._has_lost_joiner else pause_s
+                if is_repeated or ((failed or is_torn) and not self._has_lost_joiner):
+                    pause_s = RETRY_S
             except (GuestFailure, OSError) as error:
                 log.warning("volume %s: %s", order.volume_id, error)
                 self._report(replace(done, error=str(error)[:MAX_ERROR_LENGTH]))
@@ -195,13 +197,13 @@ class Volume:
     async def _keep_session(self, order: VolumeOrder) -> None:
         front, plan = self.front, self._plan(order)
         if front.session and front.session.plan == plan:
-            probes = self._now() >= self._probe_at
-            self._probe_at = self._now() + PROBE_EVERY_S if probes else self._probe_at
-            return await front.check(front.session.plan, probes)
+            stamps = self._now() >= self._stamp_at
+            self._stamp_at = self._now() + STAMP_EVERY_S if stamps else self._stamp_at
+            return await front.check(front.session, stamps)
         await self._end("fill")
         await self._close()
         if plan:
-            await front.open(plan, self.addresses)
+            await front.open(plan, self.addresses, order.fenced)
         self._fault = None
 
     async def _close(self) -> None:

@@ -155,6 +155,7 @@ def _order_hosts(tx: Transaction, volume: Volume) -> None:
         volume.device if has_guest else "",
         volume.standby if has_guest else None,
         addresses={n: at for n in (*volume.holders, volume.front) if (at := address_of(tx, n))},
+        fenced=tuple(name for name in volume.current if is_off(tx, name)),
     )
     named = [*volume.holders, volume.front, *filter(None, [common.standby])]
     is_whole = len(volume.current) >= volume.copies and not volume.fault
