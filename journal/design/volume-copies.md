@@ -44,10 +44,13 @@ The alternatives were reasoned about, and not built.
 A tester put a host's old data directory back. Both copies were marked, the site kept the first, and the rebuild overwrote the good one. Turns and marks say who may write, and not how far a copy has come.
 So the front's probe became a write of a stamp, inside the copy's own file. A number for each session would not have done, as a session lasts for months. The same header has the size, since a file that had been cut short was filled up with zeros.
 
+An extension during a live migration killed the guest, as QEMU aborts if a disk that it has given up is resized. No disk is now changed while a guest has left or has yet to run.
+
 ## What is left
 
 - A rebuild copies all of a volume's data, also after an unclean end that left only a few writes in doubt. The volume has one current copy meanwhile.
 - One thread of the front encrypts each write once for each copy, which bounds a volume's rate.
 - An old disk goes unseen if it has the only current copy, or is under a second old and both hosts have restarted.
+- Stamps have connections of their own. If only the data's connection hangs, writes wait until TCP gives it up.
 - An idle volume that is attached costs each copy one synced write a second.
 - A kill leaves the page cache, so no test cuts a disk's power. A trace of a copy's daemon showed `fdatasync` between a write and its answer.

@@ -179,7 +179,7 @@ def test_a_host_that_returns_with_an_old_disk_waits_for_the_other_copy(make, tmp
     guest.lab.kill(own, other)
     old.replace(guest.kept_on(own) / "data.raw")
     guest.lab.start(own)
-    eventually(lambda: "Cannot reach" in guest.lab.folder.log(AGENTS[own]).read_text())
+    eventually(lambda: f"{other} does not answer" in guest.lab.folder.log(AGENTS[own]).read_text())
     time.sleep(1)
     assert guest.current() == {own, other}
     guest.lab.start(other)
@@ -191,6 +191,11 @@ def test_a_live_migration_takes_it_along_whenever_its_front_dies(make, tmp_path)
     guest = make(Rooted, tmp_path)
     _, target = guest.migrate()
     assert guest.settle() == target and guest.current() == set(AGENTS)
+    source, _ = guest.migrate()
+    eventually((guest.files_on(source) / "sending").exists)
+    extension = {"os-extend": {"new_size": 2}}
+    guest.admin.send("POST", f"{VOLUMES}/{guest.volume_id}/action", extension).expect(202, 400, 409)
+    guest.settle(), guest.await_status("in-use")
 
     def strike(*ends):
         for pid in filter(None, (guest.daemon(host, "front") for host in ends)):

@@ -202,8 +202,6 @@ class Domains:
             if not domain.isActive():
                 domain.createWithFlags(libvirt.VIR_DOMAIN_START_PAUSED)
                 self.confine(host, guest)
-                for disk in volumes:  # It may have grown while the guest's memory was saved.
-                    domain.blockResize(disk.device, disk.size >> 10)
             _drop_saved_memory(domain)
             if domain.state()[0] == libvirt.VIR_DOMAIN_PMSUSPENDED:
                 before_running()
@@ -214,6 +212,9 @@ class Domains:
             elif domain.state()[0] == libvirt.VIR_DOMAIN_PAUSED:
                 before_running()
                 domain.resume()
+                for disk in volumes:  # It may have grown while the guest's memory was saved.
+                    with contextlib.suppress(libvirt.libvirtError):
+                        domain.blockResize(disk.device, disk.size >> 10)
             if guest.power == "suspended":
                 domain.managedSave()
 

@@ -655,6 +655,8 @@ class LibvirtHypervisor:
         if (power, guest.power) == ("paused", "running") and await self._daemon.call(release, key):
             return
         if power is None and guest.power == "running":
+            if self.volumes.awaited(key):
+                return  # After a power failure, another host may be much slower to come back.
             try:
                 before_running = partial(self._before_old_guest_runs, key)
                 await self._check_image_to_start(key, guest)

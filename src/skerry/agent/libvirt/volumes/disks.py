@@ -11,7 +11,7 @@ from skerry.agent.libvirt.live.qemu import Monitor
 from skerry.agent.libvirt.power import Key
 
 
-def plug(domains: Domains, key: Key, disk: VolumeDisk, is_wanted: bool) -> bool:
+def plug(domains: Domains, key: Key, disk: VolumeDisk, is_wanted: bool, is_moving: bool) -> bool:
     """Whether it needs no more. A guest that is off gets its disks when it starts."""
     domain = domains.own(*key)
     if domain is None or not (domain.isActive() or domain.hasManagedSaveImage()):
@@ -19,6 +19,9 @@ def plug(domains: Domains, key: Key, disk: VolumeDisk, is_wanted: bool) -> bool:
     held = _find(domain, disk)
     if not domain.isActive():
         return is_wanted == (held is not None)
+    # A QEMU that has given its disks up for a live migration aborts if one is resized.
+    if is_moving or Monitor(domains, key)("query-status")["status"].endswith("migrate"):
+        return False
     if held is None:
         if is_wanted:
             domain.attachDevice(volume_xml(disk))

@@ -32,6 +32,7 @@ from skerry.runtime.errors import Conflict, SkerryError
 STAMP_WITHIN_S = 4.0
 # The export of a volume that no guest has.
 NOBODY = "nobody"
+_DATA = {"driver": "raw", "offset": HEADER_BYTES, "discard": "unmap"}
 
 # Calls a host's agent.
 Ask = Callable[[str, Method[Any, Any], Any], Awaitable[Any]]
@@ -113,8 +114,8 @@ class Front:
             await ask("object-add", id=f"tls{number}", username=host, **creds)
             server = {"type": "inet", "host": split_address(where[host])[0]}
             server["port"] = str(tickets[host].port)
-            # A mirror shares its target with nobody, so that has a second connection for stamps.
-            for node in (f"copy{number}", *["target"] * (host not in plan.copies)):
+            # A quorum or a mirror lets nobody else write to its node.
+            for node in f"copy{number}", f"stamp{number}":
                 try:
                     named = {"node_name": node, "tls_creds": f"tls{number}"}
                     await ask("blockdev-add", server=server, **named, **reach)
@@ -123,14 +124,15 @@ class Front:
         children = [f"copy{number}" for number in range(len(plan.copies))]
         quorum = {"children": children, "vote_threshold": len(children), "read_pattern": "fifo"}
         await ask("blockdev-add", driver="quorum", node_name="all", **quorum)
-        await ask("blockdev-add", driver="raw", node_name="disk", file="all", offset=HEADER_BYTES)
+        await ask("blockdev-add", node_name="disk", file="all", **_DATA)
         for number in range(len(plan.hosts)):
-            await self._daemon.export(f"copy{number}", f"copy{number}", writable=True)
+            await self._daemon.export(f"stamp{number}", f"stamp{number}", writable=True)
         ahead_ms = 1 + max(ticket.stamp for ticket in tickets.values()) - _now_ms()
         await self._stamp(session := Session(plan, keys, ahead_ms))
         await self._daemon.export("disk", plan.server_id or NOBODY, writable=True)
         if plan.is_rebuilding:
-            mirror = {"device": "all", "target": "target", "copy_mode": "write-blocking"}
+            await ask("blockdev-add", node_name="target", file=f"copy{len(children)}", **_DATA)
+            mirror = {"device": "disk", "target": "target", "copy_mode": "write-blocking"}
             await ask("blockdev-mirror", job_id="rebuild", sync="full", **mirror)
         self._saved.write_bytes(msgspec.json.encode(session))
         self.session = session
@@ -221,7 +223,7 @@ def _now_ms() -> int:
 
 async def _takes(path: Path, number: int, stamp: int) -> bool:
     """As an NBD client, it writes the first sector of one copy."""
-    name = f"copy{number}".encode()
+    name = f"stamp{number}".encode()
     choice = struct.pack(">I8sII", 3, b"IHAVEOPT", 1, len(name)) + name
     write = struct.pack(">IHHQQIQ504x", 0x25609513, 0, 1, 0, 0, SECTOR, stamp)
     with suppress(OSError, EOFError):

@@ -27,6 +27,7 @@ from skerry.agent.libvirt.volumes.volume import STATE, State, Volume
 from skerry.compute.agents.protocol import VOLUME_IMAGE, Neighbour
 from skerry.compute.agents.sessions import is_agent_of, speaks_for
 from skerry.models.hosts import Guest
+from skerry.models.operations import DEPART, RECEIVE, TAKE_OVER
 from skerry.models.servers import Shape
 from skerry.models.volumes import ROOT_DEVICE, VolumeOrder, VolumeReport
 from skerry.net.addresses import split_address
@@ -40,6 +41,7 @@ OPEN_WITHIN_S = 5.0
 # A guest that is to start waits so long for its volumes, once they have their data.
 SERVED_WITHIN_S = 60.0
 ANSWER_WITHIN_S, RETRY_S, LOOK_EVERY_S = 15.0, 0.2, 0.002
+_MOVES = RECEIVE, DEPART, TAKE_OVER
 
 log = logging.getLogger(__name__)
 
@@ -111,10 +113,13 @@ class Volumes:
         here = (v for v in found if key[0] == v.order.host in (v.order.front, v.order.standby))
         return sorted(here, key=lambda volume: volume.order.device)
 
+    def awaited(self, key: Key) -> list[Volume]:
+        return [each for each in self._of(key) if not each.serves(key[1])]
+
     async def require(self, key: Key, guest: Guest) -> tuple[VolumeDisk, ...]:
         """Returns once the guest may start with those."""
         deadline = (now := self._now)() + SERVED_WITHIN_S
-        while waiting := [each for each in self._of(key) if not each.serves(key[1])]:
+        while waiting := self.awaited(key):
             first = waiting[0]
             if first.is_filling:
                 deadline = now() + SERVED_WITHIN_S
@@ -146,23 +151,24 @@ class Volumes:
 
     async def plug(self, host: str, disk: VolumeDisk, is_wanted: bool) -> None:
         """As a job of the guest's, so that it cannot be starting or leaving meanwhile."""
-        key, is_done = (host, disk.server_id), False
+        key, successes, pause_s = (host, disk.server_id), 0, 0.03
 
         async def attempt() -> None:
-            nonlocal is_done
+            nonlocal successes
+            guest, call = self._guests.get(key), self._daemon.call
+            runs = guest is not None and guest.power == "running"
+            is_moving = guest is not None and guest.operation in _MOVES and not runs
             with suppress(TimeoutError):
                 async with asyncio.timeout(ANSWER_WITHIN_S):
-                    is_done = await self._daemon.call(disks.plug, key, disk, is_wanted)
-                    if key in self._guests and self._guests[key].power == "running":
-                        await self._daemon.call(qemu.release, key)
+                    successes += await call(disks.plug, key, disk, is_wanted, is_moving)
+                    if runs:
+                        await call(qemu.release, key)
 
         # A request that failed as the connection came back may pause the guest after the first.
-        for pause_s in 0, 0.02, 0.1:
+        while successes < 3:
+            await self._run_alone(key, attempt)
             await asyncio.sleep(pause_s)
-            await self._run_alone(key, attempt)
-        while not is_done:
-            await asyncio.sleep(5 * RETRY_S)
-            await self._run_alone(key, attempt)
+            pause_s = min(2 * pause_s, 1.0)
 
     async def fill(self, order: VolumeOrder, socket: Path) -> None:
         rpc, asked = self._rpc, (order.host, order.volume_id)
