@@ -11,7 +11,7 @@ from skerry.lab.bench.accounts import flavor_id
 from skerry.lab.bench.books import Books
 from skerry.lab.bench.calls import now
 from skerry.lab.bench.driver import Driver
-from skerry.lab.bench.fleet import for_each
+from skerry.lab.bench.fleet import for_each, for_each_over
 from skerry.lab.bench.traces import Amount
 from skerry.lab.bench.workload import Launch, Tenant
 from skerry.lab.catalog import IMAGES
@@ -28,6 +28,8 @@ DEPLOYMENT = f"{STAYING}, from its tool's first call"
 MOVING = "launch that moves its port"
 # A subnet is a /24, or else has room for this many times its tenant's usual servers.
 SUBNET_HEADROOM = 2.5
+# What a second try gets if the first, which had no sure answer, made it.
+REPEATED = {"subnet": 400, "security_group_rule": 409}
 
 # What a launch says of its security groups and networks.
 Wiring = dict[str, Any]
@@ -43,8 +45,9 @@ class ToolsDriver(Driver):
             async def make(kind: str, **fields: object) -> str:
                 path, site = f"{NETWORK}/{kind.replace('_', '-')}s", books.tenant.sites[0]
                 body = {kind: fields}
-                made = await self._fleet.insist(site, "POST", path, books.token, body, [201])
-                return str(made.json()[kind]["id"])
+                wanted = [201, REPEATED.get(kind, 201)]
+                made = await self._fleet.insist(site, "POST", path, books.token, body, wanted)
+                return str(made.json()[kind]["id"]) if made.status == 201 else ""
 
             group = await make("security_group", name=f"{books.tenant.prefix}web")
             rule = {"direction": "ingress", "protocol": "tcp", "remote_ip_prefix": "0.0.0.0/0"}
@@ -58,7 +61,7 @@ class ToolsDriver(Driver):
         self._deployments: dict[float, asyncio.Task[list[Wiring]]] = {}
         self._ports: dict[str, tuple[Books, int]] = {}
         await super().create_tenants(least_s)
-        await for_each(self._books.values(), furnish, self._lanes)
+        await for_each_over(least_s, list(self._books.values()), furnish, self._lanes)
 
     async def _add_user(self, books: Books) -> None:
         """A node's first login of each user costs it a hash."""
