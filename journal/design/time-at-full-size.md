@@ -254,3 +254,8 @@ So the hosts may be slow to wake an idle core, which a site's own servers would 
 
 A giant at its limit, and a crowd of tenants at theirs, have run only in the model. Do they get 503s on real processes, and what do they cost the others?
 One machine of 32 cores holds 100 sites, with no tunnel between them.
+
+### Questions for the second run at 300 sites
+
+The index, reads and the census have changed since, and the load now connects ahead and gives the giant a machine of its own. What is the p99 on a new seed, and what is left on quiet machines?
+Then 100 sites on 14 machines, which one machine could not carry, time the tools' load and giants at their limits.
