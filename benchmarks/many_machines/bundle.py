@@ -36,7 +36,8 @@ def unpack(bundle: Path, folder: Folder, machine: int) -> Plan:
     if any(make_private_directory(folder.path).iterdir()):
         raise Conflict(f"{folder.path} is not empty. Each run needs a new --dir.")
     with zstandard.open(bundle, "rb") as stream, tarfile.open(fileobj=stream, mode="r|") as tar:
-        tar.extract(tar.next(), folder.path, filter="tar")
+        tar.extraction_filter = getattr(tarfile, "tar_filter", None)  # From Python 3.11.4.
+        tar.extract(tar.next(), folder.path)
         plan = msgspec.json.decode(folder.plan.read_bytes(), type=Plan)
         for member in tar:
             top, *below = member.name.split("/")
@@ -44,5 +45,5 @@ def unpack(bundle: Path, folder: Folder, machine: int) -> Plan:
                 plan.machine_of.get("/".join(below[:2])) if top == folder.machines.name else None
             )
             if owner in (None, machine) and member.name != folder.plan.name:
-                tar.extract(member, folder.path, filter="tar")
+                tar.extract(member, folder.path)
     return plan
