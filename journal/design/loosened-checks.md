@@ -213,3 +213,7 @@ but only if the home of every named image is restoring and awaits that site's de
 Such a list was refused, and [now has that site's last known rows](ports-of-a-silent-site.md). `test_a_cut_site_serves_its_ports_and_nobody_calls_them_missing` expects those, and the refusal with `complete=true`.
 `verification/record` let no plain list lack any port. It now excuses one unless two sites had read it at its home from 5 s after its making.
 - A test made an old agent by taking one back a release under its guest, [which a site now refuses](../bugs/last-release-opened-newer-data.md). It boots that guest afterwards.
+
+## A backlog that drained too soon
+
+`test_no_ending_waits_behind_a_tenants_images` first checks that its site is still behind. Once [replicated rows were compressed](cheaper-projects.md), the site had caught up by then. Its backlog is now 300 images, and was 150. Its bound and seed are the same.

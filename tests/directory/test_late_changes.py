@@ -57,7 +57,7 @@ def local(fleet, group):
 
 @pytest.mark.slow
 def test_no_ending_waits_behind_a_tenants_images(wide, unpaced, monkeypatch):
-    bulky, *leavers = tenants_of(wide, "region-01", 5)
+    bulky, another, *leavers = tenants_of(wide, "region-01", 6)
     disabled, deleted, revoked, demoted = leavers
     wide.world.run_for(3)
     monkeypatch.setattr(End, "_transmit", End._transmit)
@@ -65,6 +65,7 @@ def test_no_ending_waits_behind_a_tenants_images(wide, unpaced, monkeypatch):
     # The trustees' links pace the writer, so only a site that was away has a backlog.
     wide.cut("site-008")
     register_images(bulky, 150)
+    register_images(another, 150)
     wide.heal()
     wide.world.run_for(2)
     disable(wide.admin, disabled)
@@ -73,13 +74,13 @@ def test_no_ending_waits_behind_a_tenants_images(wide, unpaced, monkeypatch):
     role = f"{V3}/projects/{demoted.project_id}/users/{demoted.user_id}/roles/member"
     wide.admin.delete(role).expect(204)
     wide.world.run_for(BOUND_S)
-    assert local(wide, "site-008").query(Image).count() < 150
+    assert local(wide, "site-008").query(Image).count() < 300
     assert [statuses(wide, leaver) for leaver in leavers] == [{401}] * 4
 
     wide.world.run_for(200)
     for group in wide.groups:
         copy = local(wide, group)
-        assert (copy.query(Image).count(), copy.query(EarlyEntry).count()) == (151, 0)
+        assert (copy.query(Image).count(), copy.query(EarlyEntry).count()) == (301, 0)
 
 
 @pytest.mark.slow
