@@ -102,6 +102,7 @@ PyObject *PyFloat_FromDouble(double);
 
 PyObject *PyDict_New(void);
 void PyDict_Clear(PyObject *);
+PyObject *PyDict_Copy(PyObject *);
 int PyDict_DelItem(PyObject *, PyObject *);
 PyObject *PyDict_GetItemWithError(PyObject *, PyObject *);
 int PyDict_Next(PyObject *, Py_ssize_t *, PyObject **, PyObject **);

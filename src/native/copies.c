@@ -38,12 +38,17 @@ typedef struct {
     PyObject *shares;
 } Copy;
 typedef struct { double by; long long then_by; Link *link; } Ranked;
-/* `dates` has each held copy's `as_of` by its number, and else NAN. `old` has as much room. */
 typedef struct {
     PyObject base, *blanks, *copies, *shelves, *graves, *watched;
-    long long grave_bytes, changes, sites, old_count, block_rows;
+    long long grave_bytes, changes, block_rows;
+    /* Each held copy's `as_of` by its number, and else NAN. `old` has room for as many sites. */
     double *dates;
+    long long sites, old_count;
+    /* The oldest as they were last found. No other is before `others_from`. */
     Ranked *old;
+    double others_from;
+    /* The first few of those, as a dictionary. */
+    PyObject *last_old;
 } Table;
 
 static PyTypeObject *share_type, *copy_type;
@@ -401,6 +406,7 @@ static PyObject *set_date(Table *table, PyObject *const *given, Py_ssize_t count
         for (table->old = old; table->sites <= copy->number;) dates[table->sites++] = NAN;
     }
     table->dates[copy->number] = as_of;
+    if (as_of < table->others_from) table->others_from = -INFINITY;
     if (!isnan(as_of)) copy->as_of = as_of;
     return kept(Py_None);
 }
@@ -426,26 +432,36 @@ static PyObject *date_same(Table *table, PyObject *arguments) {
     return PyErr_Occurred() ? Py_DecRef(others), NULL : others;
 }
 
-/* Every page asks while some sites are cut, so it sorts them only if their last order has ended. */
+static void find_old(Table *table, double time) {
+    table->old_count = 0, table->others_from = INFINITY;
+    for (long long site = 0; site < table->sites; site++) {
+        double date = table->dates[site];
+        if (date < time) table->old[table->old_count++] = (Ranked){date, site, NULL};
+        else if (date < table->others_from) table->others_from = date;
+    }
+    if (table->old_count) qsort(table->old, table->old_count, sizeof(Ranked), by_rank);
+    PyDict_Clear(table->last_old);
+}
+
+/* Every page asks several times, and nearly always gets the answer before. */
 static PyObject *older_than(Table *table, PyObject *number) {
-    double time = PyFloat_AsDouble(number), *dates = table->dates;
+    double time = PyFloat_AsDouble(number);
+    if (PyErr_Occurred()) return NULL;
     Ranked *old = table->old;
-    Py_ssize_t count = 0, same = 0;
-    for (long long site = 0; site < table->sites; site++) count += dates[site] < time;
-    while (same < table->old_count && old[same].by < time && old[same].by == dates[old[same].then_by])
-        same++;
-    if (same < count) {
-        for (long long site = table->old_count = 0; site < table->sites; site++)
-            if (dates[site] < time) old[table->old_count++] = (Ranked){dates[site], site, NULL};
-        qsort(old, count, sizeof *old, by_rank);
-    }
-    PyObject *found = PyErr_Occurred() ? NULL : PyDict_New();
-    for (Py_ssize_t at = 0; found && at < count; at++) {
+    Py_ssize_t count = 0;
+    bool is_same = time <= table->others_from;
+    for (; is_same && count < table->old_count && old[count].by < time; count++)
+        is_same = old[count].by == table->dates[old[count].then_by];
+    if (!is_same) find_old(table, time), count = table->old_count;
+    if (!count) return PyDict_New();
+    if (PyObject_Size(table->last_old) > count) PyDict_Clear(table->last_old);
+    for (Py_ssize_t at = PyObject_Size(table->last_old); at < count; at++) {
         PyObject *site = PyLong_FromLongLong(old[at].then_by), *date = PyFloat_FromDouble(old[at].by);
-        if (!site || !date || PyDict_SetItem(found, site, date)) Py_DecRef(found), found = NULL;
+        bool is_set = site && date && PyDict_SetItem(table->last_old, site, date) == 0;
         Py_DecRef(site), Py_DecRef(date);
+        if (!is_set) return NULL;
     }
-    return found;
+    return PyDict_Copy(table->last_old);
 }
 
 static PyObject *oldest_since(Table *table, PyObject *arguments) {
@@ -485,7 +501,8 @@ static void share_free(Share *share) {
 }
 
 static void table_free(Table *table) {
-    PyObject *held[] = {table->blanks, table->copies, table->shelves, table->graves, table->watched};
+    PyObject *held[] = {table->blanks, table->copies,  table->shelves,
+                        table->graves, table->watched, table->last_old};
     for (size_t at = 0; at < sizeof held / sizeof *held; at++) Py_DecRef(held[at]);
     free(table->dates), free(table->old), free_object(&table->base);
 }
@@ -495,7 +512,7 @@ static PyObject *table_new(PyTypeObject *type, PyObject *arguments, PyObject *ke
     if (table && (table->blanks = PyObject_GetAttrString((PyObject *)type, "blanks")) &&
         PyTuple_Size(table->blanks) >= 0 && (table->copies = PyDict_New()) &&
         (table->shelves = PyDict_New()) && (table->graves = PyDict_New()) &&
-        (table->watched = PyDict_New()))
+        (table->watched = PyDict_New()) && (table->last_old = PyDict_New()))
         return &table->base;
     return Py_DecRef((PyObject *)table), NULL;
 }

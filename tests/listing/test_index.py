@@ -269,3 +269,6 @@ def test_the_oldest_watermark_is_exact_whatever_was_asked_before():
         if chance.random() < 0.5:
             oldest = min((at for at in held if at >= since), default=math.inf)
             assert index.oldest_since(since) == oldest
+        for time in chance.sample([since, since - 9, now], chance.randrange(4)):
+            old = sorted((at, site) for site, at in index.watermarks.items() if at < time)
+            assert list(index.older_than(time).items()) == [(site, at) for at, site in old]

@@ -29,9 +29,9 @@ from skerry.runtime.disk import Disk
 # In one pass. Sites past the bound are saved in haste, and the others in the background.
 MAX_LAGGING_SAVES = 32
 MAX_OTHER_SAVES = 1
-# A site is written whole, so a larger one is written less often, but at least this often.
+# A site is written whole, so a larger one is written less often, within these limits.
 SAVED_ROWS_PER_S = 100
-REFRESH_S = 300.0
+LEAST_GAP_S, REFRESH_S = 10.0, 300.0
 
 # From a site to the revision of its file, if that was saved as the last known.
 SAVED_LAST = Method[int, int | None]("listing.saved_last", int, int | None)
@@ -98,7 +98,7 @@ class Archive:
 
         def is_due(site: int) -> bool:
             saved, saved_at = self._saved.get(site, _NEVER)
-            gap_s = min(copies[site].count / SAVED_ROWS_PER_S, longest_gap_s)
+            gap_s = min(max(copies[site].count / SAVED_ROWS_PER_S, LEAST_GAP_S), longest_gap_s)
             return now - saved_at > gap_s and self._state(copies[site]) != saved
 
         held = copies.keys() & sites

@@ -66,6 +66,7 @@ class Provisions:
         self._lacked_at = defaultdict[int, dict[tuple[int, bool], float]](dict)
         self._waits: dict[asyncio.Future[None], _Wait] = {}
         self._is_waking = False
+        self._users: dict[int, tuple[object, dict[int, bytes]]] = {}
         self._decoding = Budget(self._runtime.clock, ROWS_DECODED_PER_S, 5 * MAX_ROWS_ADDED_UP)
 
     async def provide(self, site: int, request: Provide, check: Callable[[], None]) -> Provided:
@@ -214,5 +215,10 @@ class Provisions:
         return due
 
     def _users_of(self, site: int) -> dict[int, bytes]:
-        projects = copy.shares if (copy := self._index.copies.get(site)) else {}
-        return dict(zip(map(key_of, projects), projects, strict=True))
+        """By key. Some of them may have left."""
+        if (newcomer := self._newcomer(site)) is None:
+            return {}
+        if site not in self._users or self._users[site][0] is not newcomer:
+            shares = self._index.copies[site].shares
+            self._users[site] = newcomer, dict(zip(map(key_of, shares), shares, strict=True))
+        return self._users[site][1]

@@ -14,7 +14,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterable
 from contextlib import suppress
-from itertools import islice
+from itertools import filterfalse, islice
 
 from skerry.listing.copies.shelf import EVERY_PROJECT
 from skerry.listing.copies.site_copy import Mark
@@ -139,6 +139,9 @@ class Tenancies:
                 run, told_whole = reply, 0
             async with self._shared:
                 self._shared.notify_all()
+            # Listings wait for only one node, so the others are sent a round's pairs together.
+            if not unsent and name != max(filterfalse(self._rpc.is_down, self._unsent), default=""):
+                await asyncio.sleep(ROUND_S)
         del self._unsent[name]
 
     async def _keep_gathering(self) -> None:

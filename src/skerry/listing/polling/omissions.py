@@ -42,7 +42,8 @@ BUSY_FOR_S = 300.0
 # A site's history then has about 128 marks at most, and the largest fleet's fit in one message.
 COARSENESS = 8
 WAKE_S = 0.05
-_NO_REVISION = 2**63
+FLOORS_KEPT = 64
+_NO_REVISION = 2**63 - 1
 
 
 class Recalled(NamedTuple):
@@ -82,7 +83,9 @@ class Omissions:
         # By site: from a moment, to the lowest revision at which a poll may since have left it out.
         self._left_out = defaultdict[int, Arrivals](lambda: Arrivals(COARSENESS))
         self._last_left_out: dict[int, float] = {}
-        # That is whole between these two moments.
+        # What polls have looked up in that.
+        self._floors: dict[float, Revisions] = {}
+        # It is whole between these two moments.
         self._since, self._until = math.inf, -math.inf
         self._began_at = self._now()
         # No votes that this process has asked for count after this.
@@ -93,7 +96,7 @@ class Omissions:
         self._histories: dict[str, _Report] = {}
         self._has_new_report = self._has_new_history = self._is_recalling = False
         self._given = defaultdict[str, deque[_Votes]](lambda: deque(maxlen=16))
-        # What polls may leave out, and until when that need not be counted again.
+        # What polls may leave out, for a round from when it was counted.
         self._permitted: tuple[float, Revisions] = -math.inf, {}
         self._lacking: Revisions = {}
         self._asked_at = self._polled_at = -math.inf
@@ -124,8 +127,10 @@ class Omissions:
 
     def permitted(self, lagging: Revisions) -> Revisions:
         """Those of the sites that a poll may leave out now. This is the first rule."""
-        if lagging and (now := self._now()) > self._permitted[0]:
-            self._permitted = now + WAKE_S, self._count(now, now + WAKE_S)
+        (counted_at, permitted), now = self._permitted, self._now()
+        again_s = ROUND_S if lagging.items() <= permitted.items() else WAKE_S
+        if lagging and now > counted_at + again_s:
+            self._permitted = now, self._count(now, now + ROUND_S)
         permitted = self._permitted[1]
         return {site: at for site, at in lagging.items() if permitted.get(site, math.inf) <= at}
 
@@ -146,8 +151,13 @@ class Omissions:
             await asyncio.sleep(WAKE_S)
         if time < self._since:
             return None
-        sites = (site for site, last in self._last_left_out.items() if last >= time)
-        return {site: self._left_out[site].floor(time, _NO_REVISION) for site in sites}
+        # A poll has many pages, which ask for nearly the same time.
+        if (time := time - time % WAKE_S) not in self._floors:
+            if len(self._floors) > FLOORS_KEPT:
+                self._floors.clear()
+            sites = (site for site, last in self._last_left_out.items() if last >= time)
+            self._floors[time] = {n: self._left_out[n].floor(time, _NO_REVISION) for n in sites}
+        return self._floors[time]
 
     def require_lost(self, arrived_at: float) -> None:
         """For a poll that `since` could not place. It raises while a voter might yet do so."""
@@ -177,6 +187,7 @@ class Omissions:
         if (present := self._voter.electorate) != self._electorates[-1]:
             self._electorates = [*(each for each in self._electorates if each != present), present]
             self._moved_at.pop(present.digest, None)
+            self._permitted = -math.inf, {}
         for old in self._electorates[:-1]:
             reports = (self._reports.get(name) for name in old.names)
             if sum(bool(each and each.digest != old.digest) for each in reports) >= old.most:
@@ -323,6 +334,7 @@ class Omissions:
 
     def _add(self, site: int, marks: list[tuple[float, int]]) -> None:
         history = self._left_out[site]
+        self._floors.clear()
         if min(marks)[0] < history.latest:
             history.add(marks)
         else:

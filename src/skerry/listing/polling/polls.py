@@ -9,7 +9,7 @@ which sites any poll may have left out since then, and from which revision (see 
 """
 
 import math
-from collections.abc import Callable, Collection, Container, Mapping
+from collections.abc import Callable, Collection, Container
 from typing import NamedTuple
 
 from skerry.listing.copies.index import Index
@@ -44,17 +44,16 @@ class News(NamedTuple):
     stamp_ms: int
     # Of the living and of the deleted. See `Index.rank_of`.
     ranks: tuple[float, float]
-    owed: Mapping[int, Floors] = {}
+    # Of each too: by site, the revision after which its rows are listed.
+    owed: tuple[Revisions, Revisions] = {}, {}
 
     @classmethod
     def by_revision(cls, stamp_ms: int, floors: Floors) -> "News":
         return cls(stamp_ms, (floors.living + 1, floors.deleted + 1))
 
     def sieves(self, without_site: int) -> list[Sieve]:
-        return [
-            Sieve(without_site, self.stamp_ms, rank, {n: at[side] for n, at in self.owed.items()})
-            for side, rank in enumerate(self.ranks)
-        ]
+        sides = zip(self.ranks, self.owed, strict=True)
+        return [Sieve(without_site, self.stamp_ms, rank, owed) for rank, owed in sides]
 
 
 def last_loss(copy: SiteCopy, project: bytes) -> int:
@@ -102,21 +101,23 @@ class Poll:
         since, left_out = self.debt
         if left_out is None and not self._is_future:
             since = -math.inf
-        owed = {n: self.floors(n) for n in left_out or () if n in self._index.copies}
-        return News(stamp_ms, (since, since), owed)
+        owed = {} if self._is_future else left_out or {}
+        living = dict.fromkeys(owed, FROM_THE_START) | {
+            n: owed[n] for n in owed.keys() & self._named
+        }
+        return News(stamp_ms, (since, since), (living, owed))
 
     def losses(self, project: bytes, sites: dict[int, str]) -> Revisions:
         """The sites of which some deletion may be missing, each with the latest such."""
         (since, left_out), copies = self.debt, self._index.copies
-        doubted = copies if left_out is None or since <= self._index.lost_at(project) else left_out
-
-        def has_lost(site: int) -> bool:
-            return site in copies and last_loss(copies[site], project) > 0
-
+        if left_out is None or since <= self._index.lost_at(project):
+            left_out = dict.fromkeys(copies, 0)
+        doubted = (n for n, at in left_out.items() if n in copies and copies[n].forgotten > at)
         return {
             site: last_loss(copies[site], project)
-            for site in sorted(filter(has_lost, doubted.keys() & sites.keys()))
-            if why_incomplete(copies[site], project, self.floors(site), sites[site])
+            for site in sorted(filter(sites.__contains__, doubted))
+            if last_loss(copies[site], project)
+            and why_incomplete(copies[site], project, self.floors(site), sites[site])
         }
 
     def why_incomplete(self, project: bytes, sites: dict[int, str]) -> str | None:
@@ -140,18 +141,13 @@ class Polls:
 
     def older_than(self, age_s: float, sites: Container[int], project: bytes) -> Revisions:
         """Those of the sites of which the project's rows are older, each with its revision."""
-        oldest, found = self._now() - age_s, {}
-        doubted = (
-            *self._index.older_than(oldest),
-            *self._index.partial,
-            *self._unheld(),
-        )
-        for site in filter(sites.__contains__, doubted):
-            if (copy := self._index.copies.get(site)) is None:
-                found[site] = FROM_THE_START
-            elif (mark := copy.of_project(project)).as_of < oldest:
+        index, copies, oldest = self._index, self._index.copies, self._now() - age_s
+        found = {n: copies[n].revision for n in index.older_than(oldest) if n in sites}
+        for site in filter(sites.__contains__, index.partial):
+            found.pop(site, None)
+            if (mark := copies[site].of_project(project)).as_of < oldest:
                 found[site] = mark.revision
-        return found
+        return found | dict.fromkeys(filter(sites.__contains__, self._unheld()), FROM_THE_START)
 
     def why_retired(self, debt: Debt) -> str | None:
         """A poll that left a site out may have come from a node that had not heard of that."""
