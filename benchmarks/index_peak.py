@@ -165,6 +165,8 @@ class Fleet:
                 sites = [self.stores[number] for number in self.collected[name]]
                 runtime.spawn(collect(rpc, index, sites, self.cut, self.node), "publish")
                 voter.denies = lambda lacking: sorted(lacking.keys() - self.cut())
+        await asyncio.sleep(TICK_S)
+        (self.folder / "published").touch()
         await self.write(self.stores.keys() - self.near)
         await asyncio.Event().wait()
 
@@ -189,6 +191,8 @@ class Sites:
                 self.endpoints.append(SiteListing(Homes(rpc, store), TOKENS))
                 for duty in store.duties:
                     self.runtime.spawn(duty(), "keep rows for a cut")
+        while not (fleet.folder / "published").exists():
+            await asyncio.sleep(0.1)
         try:
             await self._start_node()
             await self._measure()

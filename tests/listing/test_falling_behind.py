@@ -80,3 +80,4 @@ def test_polls_in_any_order_list_what_has_arrived_since_their_times(make_server)
         assert index.apply(update).name == "APPLIED"
     counts = [count_news(index, now, Debt(since, {})) for since in (95, 60, 90, 40, 10)]
     assert counts == [50, 400, 100, 600, 900]
+    assert count_news(index, now, Debt(2**64 // 1000, {})) == 0

@@ -16,6 +16,8 @@ MAX_BLOCK_ROWS = 128
 EVERY_PROJECT = b""
 # No id has room for this number.
 NO_SITE = 0x4000
+# The largest revision or stamp that the native table takes.
+LAST_NUMBER = 2**63 - 1
 NO_ROWS = Shelf()
 
 T = TypeVar("T")

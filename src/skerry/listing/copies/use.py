@@ -9,7 +9,7 @@ from itertools import repeat
 import msgspec
 
 from skerry.listing import rows
-from skerry.listing.copies.shelf import NO_SITE, Sieve, summary
+from skerry.listing.copies.shelf import LAST_NUMBER, NO_SITE, Sieve, summary
 from skerry.listing.query import Rendered
 from skerry.models.servers import Move, Server, ServerFlavor
 from skerry.models.size import Size
@@ -52,7 +52,7 @@ def elsewhere(block: Block, site: int, budget: Budget) -> Size | None:
     """At all sites but one. None if that would read more rows than the budget has left."""
     if _charge not in block.known and not budget.take(permits=block.count):
         return None
-    only_there = Sieve(NO_SITE, 2**63 - 1, math.inf, {site: -1})
+    only_there = Sieve(NO_SITE, LAST_NUMBER, math.inf, {site: -1})
     own, total = take_rows(block, None, False, block.count, *only_there), summary(block, _charge)
     return total - _charge(own) if own else total
 

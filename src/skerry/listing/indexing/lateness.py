@@ -17,6 +17,7 @@ a third node is no better off, and that peer sends other sites' endpoints to the
 """
 
 import math
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from enum import IntEnum, auto
 from typing import NamedTuple
@@ -41,6 +42,7 @@ AFTER_A_CUT_S = 7.0
 STALLED_S = 2 * SILENT_S
 # At a heal every peer offers every site. Only the newest few offers count.
 MAX_OFFERS = 3
+BEHIND_FOR_S = 0.1
 
 
 class State(IntEnum):
@@ -97,6 +99,8 @@ class Lateness:
         # When the last silence of each length ended.
         self._back_at = dict.fromkeys((SILENT_S, BOUND_S), -math.inf)
         self._offers: dict[Key, _Offers] = {}
+        # What the offers of whole sites last showed, and until when that is taken to hold.
+        self._behind = State.LEVEL, -math.inf
         # By a site's name, when it was last past the bound here.
         self._apart_at: dict[str, float] = {}
         # When each peer last subscribed, and whether it lacked this node's own site.
@@ -273,23 +277,37 @@ class Lateness:
         return max(lagged_at, self._started_at, self._back_at[BOUND_S])
 
     def state(self, project: bytes | None, asking_site: str) -> State:
-        """Of the rows of one project, or with None of those of any.
-
-        Every request asks, and a busy node has offers from every peer for most sites. So it looks
-        only at the offers for copies that are old enough to matter.
-        """
-        now, ages = self._now(), {key: self._age_s(key) for key in self._offered_old(project)}
-        if any(
-            min(age_s, now - self._offers[key].first_at) > PATIENCE_S < self._owed_s(key)
-            for key, age_s in ages.items()
-        ):
-            return State.OUTDATED
+        """Of the rows of one project, or with None of those of any."""
+        if (by_offers := self._state_by_offers(project)) is State.OUTDATED:
+            return by_offers
         if self._is_away(asking_site):
             return State.AWAY
-        if any(age_s > DOUBTED_S and self._owed_s(key) for key, age_s in ages.items()):
-            return State.BEHIND
+        if by_offers is State.BEHIND:
+            return by_offers
         is_sure = self._is_compared(DOUBTED_S) and not self._doubts_others(asking_site)
         return State.LEVEL if is_sure else State.UNCOMPARED
+
+    def _state_by_offers(self, project: bytes | None) -> State:
+        """A node that is catching up has thousands, so it goes on saying so for a moment."""
+        if not self._offers:
+            return State.LEVEL
+        now, index, (state, until) = self._now(), self._index, self._behind
+        if now >= until:
+            old = (*index.older_than(now - DOUBTED_S), *self.unheld())
+            state = self._state_by((site, EVERY_PROJECT) for site in old)
+            self._behind = state, now + BEHIND_FOR_S * (state > State.LEVEL)
+        late = ((n, p) for n, copy in index.partial.items() for p in copy.late)
+        return max(state, self._state_by(key for key in late if project in (None, key[1])))
+
+    def _state_by(self, keys: Iterable[Key]) -> State:
+        now, state = self._now(), State.LEVEL
+        for key in filter(self._offers.__contains__, keys):
+            age_s = self._age_s(key)
+            if min(age_s, now - self._offers[key].first_at) > PATIENCE_S < self._owed_s(key):
+                return State.OUTDATED
+            if state is State.LEVEL and age_s > DOUBTED_S and self._owed_s(key):
+                state = State.BEHIND
+        return state
 
     def _is_away(self, asking_site: str) -> bool:
         """From when it hears no other site, until it has caught up with its peers.
@@ -319,15 +337,6 @@ class Lateness:
 
     def _offered(self, project: bytes | None) -> list[Key]:
         return [k for k in self._offers if project is None or k[1] in (EVERY_PROJECT, project)]
-
-    def _offered_old(self, project: bytes | None) -> list[Key]:
-        if not self._offers:
-            return []
-        old = (*self._index.older_than(self._now() - DOUBTED_S), *self.unheld())
-        keys = [(site, EVERY_PROJECT) for site in old]
-        for site, copy in self._index.partial.items():
-            keys += [(site, each) for each in copy.late if project in (None, each)]
-        return list(filter(self._offers.__contains__, keys))
 
     def is_owed(self, site: int) -> bool:
         return bool(self._owed_s((site, EVERY_PROJECT)))

@@ -76,9 +76,9 @@ class Provisions:
         reserved = {key_of(p): p for p in map(str.encode, request.reserved[:MAX_PROJECTS])}
         if not (current or request.is_renewal) and request.rows_in_s > 0:
             await asyncio.sleep(min(request.rows_in_s, HOLD_S))
+        check()
         known, send_at = self._outlook()[0], began_at + request.rows_in_s
         while True:
-            check()
             now, outlook, users = self._now(), self._outlook(), self._users_of(site) | reserved
             may_send, is_overdue = now >= send_at, now >= began_at + HOLD_S or known != outlook[0]
             due = self._due(site, users, users if may_send else current, reserved)
@@ -105,6 +105,7 @@ class Provisions:
             absent = [users[key] for key in due if users[key] not in shelves]
             seen = watched, list(map(_digest_of, watched)), absent
             await self._rest(_Wait(site, until, ripe_at, *seen, self._newcomer(site), outlook))
+            check()
 
     async def _rest(self, wait: _Wait) -> None:
         self._waits[woken := asyncio.get_running_loop().create_future()] = wait

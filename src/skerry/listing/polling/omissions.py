@@ -24,6 +24,7 @@ from functools import reduce
 from itertools import pairwise
 from typing import NamedTuple
 
+from skerry.listing.copies.shelf import LAST_NUMBER
 from skerry.listing.polling.arrivals import Arrivals, Revisions, SentArrivals
 from skerry.listing.polling.polls import DOUBT_S
 from skerry.listing.polling.voters import VOTE, Ballot, Canvass, Electorate, Voter, lowest, without
@@ -43,7 +44,6 @@ BUSY_FOR_S = 300.0
 COARSENESS = 8
 WAKE_S = 0.05
 FLOORS_KEPT = 64
-_NO_REVISION = 2**63 - 1
 
 
 class Recalled(NamedTuple):
@@ -96,7 +96,7 @@ class Omissions:
         self._histories: dict[str, _Report] = {}
         self._has_new_report = self._has_new_history = self._is_recalling = False
         self._given = defaultdict[str, deque[_Votes]](lambda: deque(maxlen=16))
-        # What polls may leave out, for a round from when it was counted.
+        # What polls may leave out, and until when that need not be counted again.
         self._permitted: tuple[float, Revisions] = -math.inf, {}
         self._lacking: Revisions = {}
         self._asked_at = self._polled_at = -math.inf
@@ -127,10 +127,13 @@ class Omissions:
 
     def permitted(self, lagging: Revisions) -> Revisions:
         """Those of the sites that a poll may leave out now. This is the first rule."""
-        (counted_at, permitted), now = self._permitted, self._now()
-        again_s = ROUND_S if lagging.items() <= permitted.items() else WAKE_S
-        if lagging and now > counted_at + again_s:
-            self._permitted = now, self._count(now, now + ROUND_S)
+        now, (until, permitted) = self._now(), self._permitted
+        is_short = not lagging.items() <= permitted.items()
+        if lagging and (now > until or (is_short and until > now + WAKE_S)):
+            # Counting is dear in a cut, so it is for a whole round if the votes last that long.
+            self._permitted = now + ROUND_S, self._count(now, now + ROUND_S)
+            if not lagging.items() <= self._permitted[1].items():
+                self._permitted = now + WAKE_S, self._count(now, now + WAKE_S)
         permitted = self._permitted[1]
         return {site: at for site, at in lagging.items() if permitted.get(site, math.inf) <= at}
 
@@ -156,7 +159,7 @@ class Omissions:
             if len(self._floors) > FLOORS_KEPT:
                 self._floors.clear()
             sites = (site for site, last in self._last_left_out.items() if last >= time)
-            self._floors[time] = {n: self._left_out[n].floor(time, _NO_REVISION) for n in sites}
+            self._floors[time] = {n: self._left_out[n].floor(time, LAST_NUMBER) for n in sites}
         return self._floors[time]
 
     def require_lost(self, arrived_at: float) -> None:

@@ -13,7 +13,7 @@ from collections.abc import Callable, Collection, Container
 from typing import NamedTuple
 
 from skerry.listing.copies.index import Index
-from skerry.listing.copies.shelf import EVERY_PROJECT, Sieve
+from skerry.listing.copies.shelf import EVERY_PROJECT, LAST_NUMBER, Sieve
 from skerry.listing.copies.site_copy import SiteCopy
 from skerry.listing.polling.arrivals import FROM_THE_START, Floors, Revisions
 from skerry.listing.protocol import Retirements
@@ -22,7 +22,7 @@ from skerry.runtime import Clock
 # For so long after a doubt arose, a poll that a silent node might yet save gets 503, and not 400.
 DOUBT_S = 120.0
 # For a time that is still to come.
-NOTHING_NEW = Floors(2**63 - 1, 2**63 - 1)
+NOTHING_NEW = Floors(LAST_NUMBER, LAST_NUMBER)
 
 _START_OVER = "Not every change can be listed, so list all the servers, and poll on from there."
 SITE_RETIRED = f"Since that time a site was retired, with any servers there. {_START_OVER}"
@@ -52,8 +52,8 @@ class News(NamedTuple):
         return cls(stamp_ms, (floors.living + 1, floors.deleted + 1))
 
     def sieves(self, without_site: int) -> list[Sieve]:
-        sides = zip(self.ranks, self.owed, strict=True)
-        return [Sieve(without_site, self.stamp_ms, rank, owed) for rank, owed in sides]
+        stamp_ms, sides = min(self.stamp_ms, LAST_NUMBER), zip(self.ranks, self.owed, strict=True)
+        return [Sieve(without_site, stamp_ms, rank, owed) for rank, owed in sides]
 
 
 def last_loss(copy: SiteCopy, project: bytes) -> int:

@@ -414,7 +414,7 @@ def _is_own_grave(grave: Grave, site: int) -> bool:
     return (
         len(grave.id) == rows.ID_BYTES
         and rows.site_of(grave.id) == site
-        and 0 <= grave.revision < MAX_REVISION
+        and 0 <= grave.revision < MAX_REVISION > abs(grave.at_ms)
         and (not row or (row.startswith(grave.id) and rows.is_well_formed(row, site)))
     )
 
