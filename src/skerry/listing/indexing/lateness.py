@@ -264,6 +264,16 @@ class Lateness:
                 others = (name for name in by_peer if name != peer)
                 del by_peer[min(others, key=lambda name: leads.get(name, 0))]
 
+    def is_coming(self, site: int) -> bool:
+        """Whether rows are arriving from a peer whose copy does not lag.
+
+        Other peers need not be asked about it, as they will be once a copy that new has lagged.
+        """
+        if (offers := self._offers.get((site, EVERY_PROJECT))) is None:
+            return False
+        now, newest = self._now(), max(offer.as_of for offer in offers.by_peer.values())
+        return now < offers.fed_at + SILENT_S and now < newest + LAGGING_S
+
     def note_part(self, peer: str) -> None:
         for offers in self._offers.values():
             if peer in offers.by_peer and self._now() <= offers.fed_at + STALLED_S:

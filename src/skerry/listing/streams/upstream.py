@@ -8,6 +8,7 @@ import asyncio
 import logging
 import math
 from collections import deque
+from itertools import filterfalse
 from operator import attrgetter
 
 from msgspec.structs import replace
@@ -175,6 +176,7 @@ class Upstream:
             lacking = lateness.lacking(LAGGING_S)
             if not is_whole:
                 lacking = lateness.lagging_since(self.answered_at - ROUND_S, self.publisher)
+            lacking = list(filterfalse(lateness.is_coming, lacking))
             request = Subscribe(intake.run, lacking, takes_quiet=True)
         else:
             due_at = intake.beat_at - MARGIN_S - min(self._shortest_trip_s, ROUND_S / 2)
