@@ -16,7 +16,7 @@ No stateful service could run. A server's disk was lost with its host, and a Kub
 | Who is the front | The host that was last told to have the guest on | `Server.host`. It changes only when a move is confirmed, long after the guest runs at its target. One rule in `engine.save` serves every step. |
 | Quota | The allowances of ports, which learned to ask for an amount | Quota rights. A fourth unit would be in every launch's record and every payment. |
 | Searches | The region names the sites, and each is asked | The index. It lags, and a client that finds no volume of a name makes a second. |
-| A volume with no zone | It moves once, while it is only a record | Refusing a server at another site. Cluster API names a zone for its server and none for its root volume. |
+| A volume with no zone | It moves while it is only a record | Refusing a server at another site. Cluster API names a zone for its server and none for its root volume. One move only: a refused attachment at a hub of one then stranded it. |
 | A fenced host's copy | It stays current until a front misses it, or a third has joined | Dropping it at the fence, which was built first. If a rack had taken both hosts, the site would keep the one that it had not yet found down, and call the other stale though it had every write. |
 | Deletion | The record and the quota go at once, and each host's room when it has erased its copy | A status `deleting`. A dead host would hold a tenant's quota. |
 

@@ -88,6 +88,7 @@ def test_a_refused_launch_holds_nothing(site, cinder):
         (mapped(blank, boot_index=0), 400),
         (mapped(blank) | {"min_count": 2}, 400),
         (mapped(foreign), 400),
+        ({"block_device_mapping_v2": [ROOT | {"source_type": "blank", "uuid": None}]}, 400),
         (mapped(blank) | {"availability_zone": "site-002"}, 400),
     ):
         site.tenant.launch(1, site.name, **fields).expect(status)
@@ -101,8 +102,11 @@ def test_a_site_of_one_host_offers_only_one_copy(make_fleet):
     fleet = make_fleet(hubs=(1,))
     cinder, hub = Cinder(fleet.tenant), fleet.sites[-1]
     assert b"single-copy" in cinder.post(hub).expect(409).body
+    server_id, roaming = fleet.tenant.boot(1, hub), cinder.make()
+    cinder.attach(roaming, server_id).expect(409)
+    cinder.attach(roaming, fleet.tenant.boot(1, "site-002")).expect(200)
     volume_id = cinder.make(hub, volume_type="single-copy")
-    cinder.attach(volume_id, fleet.tenant.boot(1, hub)).expect(200)
+    cinder.attach(volume_id, server_id).expect(200)
     assert cinder.wait_for(volume_id, "in-use")["volume_type"] == "single-copy"
     assert Site(fleet, hub).findings() == []
 
@@ -128,6 +132,9 @@ def test_a_server_has_sixteen_data_volumes_at_most(site, cinder):
     assert statuses == [200] * 16 + [400]
     listed = site.tenant.get(f"{COMPUTE}/servers/{server_id}/os-volume_attachments").json
     assert len({each["device"] for each in listed["volumeAttachments"]}) == 16
+    blank = {"source_type": "blank", "destination_type": "volume", "volume_size": 1}
+    site.tenant.launch(1, site.name, block_device_mapping_v2=[blank] * 17).expect(400)
+    site.tenant.launch(1, site.name, block_device_mapping_v2=[ROOT, *[blank] * 16]).expect(202)
 
 
 def test_an_admin_finds_and_deletes_a_deleted_projects_volumes(fleet, site):

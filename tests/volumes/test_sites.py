@@ -1,11 +1,16 @@
 """Volumes across sites: searches, the quota, cuts, and the move of one that has no zone."""
 
+from contextlib import suppress
+
 import pytest
 
-from simulation.fleet.volumes import VOLUME
+from simulation.fleet.client import COMPUTE
+from simulation.fleet.volumes import VOLUME, Cinder
+from simulation.world.process import ProcessDied
 from skerry.api.volume import sites
+from skerry.compute.attachments.volumes import orders
 from skerry.models.volumes import Volume
-from skerry.runtime.errors import Unavailable
+from skerry.runtime.errors import Invalid, Unavailable
 from tests.api.lists import Listing
 from tests.compute.sites import Site
 from tests.quota.test_repair import retire
@@ -36,6 +41,7 @@ def test_lists_page_sort_and_filter_across_sites(fleet, cinder, monkeypatch):
     listing = Listing(fleet.tenant, f"{VOLUME}/volumes/detail?", "volumes")
     assert len(listing.rows()) == 9
     listing.check_markers()
+    cinder.search(f"size={2**70}").expect(400)
     listing.narrowed("sort=size:asc").check_order(lambda row: row["size"], is_descending=False)
     for name in ("name", "size", "availability_zone"):
         listing.check_equality(name, lambda row, name=name: row[name])
@@ -96,6 +102,58 @@ def test_a_volume_with_no_zone_goes_to_its_first_server_and_stays(fleet, cinder,
     cinder.make("site-002", 5)
 
 
+def fail_to_launch(fleet, volume_id, name):
+    disks = [{"source_type": "volume", "destination_type": "volume", "uuid": volume_id}]
+    fleet.tenant.launch(1, name, block_device_mapping_v2=disks, key_name="unknown").expect(400)
+
+
+@pytest.mark.parametrize("pause_s", [0, 2, 30])
+def test_refused_launches_leave_a_volume_free_to_move_and_its_quota_taken(fleet, cinder, pause_s):
+    set_limits(fleet, volumes=1, gigabytes=5)
+    volume_id, server_id = cinder.make(size=5), fleet.tenant.boot(1, "site-002")
+    for number in (4, 1, 4, 2, 3, 4, 3, 1, 2, 3):
+        fail_to_launch(fleet, volume_id, name := f"site-00{number}")
+        assert (cinder.show(volume_id)["availability_zone"], cinder.ids()) == (name, [volume_id])
+        fleet.world.run_for(pause_s)
+        for each in fleet.sites if pause_s or number == 2 else ():
+            cinder.post(each).expect(413, 503)
+    cinder.attach(volume_id, server_id, delete_on_termination=True).expect(200)
+    assert cinder.used() == (1, 5)
+    fleet.tenant.destroy(server_id).expect(204)
+    fleet.world.run_for(30)
+    assert not any(Site(fleet, name).store.query(Volume).all() for name in fleet.sites)
+    cinder.make("site-004", 5)
+    cinder.post().expect(413)
+
+
+def test_of_servers_at_every_site_that_race_for_a_volume_one_gets_it(fleet, cinder):
+    set_limits(fleet, volumes=1)
+    servers = {name: fleet.tenant.boot(1, name) for name in fleet.sites}
+    body = {"volumeAttachment": {"volumeId": (volume_id := cinder.make())}}
+    sent = [
+        fleet.tenant.at(name).begin("POST", f"{COMPUTE}/servers/{each}/os-volume_attachments", body)
+        for name, each in servers.items()
+    ]
+    assert [each.result().status for each in sent].count(200) == 1
+    fleet.world.run_for(30)
+    assert (cinder.show(volume_id)["status"], cinder.used()) == ("in-use", (1, 1))
+    cinder.post().expect(413)
+
+
+def test_a_late_message_brings_no_volume_back_to_a_site_that_it_has_left(fleet, cinder, site):
+    volume_id, sent, send = cinder.make(), [], sites.send
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(sites, "send", lambda *args: sent.append(args) or send(*args))
+        fail_to_launch(fleet, volume_id, site.name)
+    fail_to_launch(fleet, volume_id, "site-002")
+    *_, action, name, about = sent[-1]
+    late = orders.Change(about.token, volume_id, about.arrival, action=action)
+    for _ in range(2):
+        with pytest.raises(Invalid, match="is at site-002"):
+            (node := fleet.leader(name)).run(node.program.homes.write(name, orders.CHANGE, late))
+        fleet.world.run_for(30)
+
+
 @pytest.mark.parametrize("then", ["attach", "delete"])
 def test_a_move_that_was_broken_off_is_finished_by_the_next_change(fleet, cinder, site, then):
     set_limits(fleet, volumes=1)
@@ -138,12 +196,53 @@ def test_a_moved_volume_stays_deleted_while_its_first_site_still_describes_it(fl
 
 
 def test_a_retired_sites_volumes_go_and_those_that_left_it_stay(fleet, cinder, site):
-    set_limits(fleet, volumes=2)
+    set_limits(fleet, volumes=3)
     lost, moved = cinder.make(site.name), cinder.at(site.name).make()
-    cinder.attach(moved, site.tenant.boot(1, "site-002")).expect(200)
+    passing = cinder.make()
+    fail_to_launch(fleet, passing, site.name)
+    for each in (moved, passing):
+        cinder.attach(each, site.tenant.boot(1, "site-002")).expect(200)
+        cinder.wait_for(each, "in-use")
     fleet.cut(site.name)
     retire(fleet, site.name)
     fleet.world.run_for(10)
-    assert (cinder.get(lost).status, cinder.ids()) == (404, [moved])
-    assert cinder.show(moved)["status"] == "in-use"
+    assert (cinder.get(lost).status, {*cinder.ids()}) == (404, {moved, passing})
+    assert cinder.show(moved)["status"] == cinder.show(passing)["status"] == "in-use"
     cinder.make("site-003")
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(3))
+def test_volumes_that_roam_through_faults_are_each_listed_and_charged_once(make_fleet, seed):
+    fleet = make_fleet(seed, sites=4, hosts=3)
+    cinder, chance = Cinder(fleet.tenant), fleet.world.random_for("roaming")
+    set_limits(fleet, volumes=3)
+    ids, sent = {cinder.make() for _ in range(3)}, []
+
+    def begin(*request):
+        sent.append(fleet.tenant.at(chance.choice(fleet.sites)).begin(*request))
+
+    for turn in range(60):
+        disk = {"source_type": "volume", "uuid": chance.choice(sorted(ids))}
+        door, name = chance.choices(fleet.sites, k=2)
+        fleet.tenant.at(door).begin_launch(1, name, block_device_mapping_v2=[disk], key_name="no")
+        begin("POST", f"{VOLUME}/volumes", {"volume": {"size": 1}})
+        fleet.world.run_for(chance.choice((0, 0.02, 0.1)))
+        begin("GET", f"{VOLUME}/volumes")
+        begin("GET", f"{VOLUME}/volumes/{disk['uuid']}")
+        if turn % 15 == 4:
+            fleet.cut(name)
+        elif turn % 15 == 7:
+            fleet.heal()
+        elif turn % 15 == 12 and (leader := fleet.current_leader(name)):
+            leader.kill()
+            leader.start()
+        fleet.world.run_for(chance.choice((0, 0.1, 1, 4)))
+    for each in sent:
+        with suppress(ProcessDied):
+            listed = each.result().expect(200, 413, 503, 504).json.get("volumes")
+            assert listed is None or sorted(row["id"] for row in listed) == sorted(ids)
+    fleet.world.run_for(30)
+    assert sum(len(Site(fleet, name).store.query(Volume).all()) for name in fleet.sites) == 3
+    assert cinder.used() == (3, 3) and all(cinder.delete(each).expect(202) for each in ids)
+    assert [cinder.post(name).status for name in fleet.sites] == [202, 202, 202, 413]

@@ -150,8 +150,10 @@ class Volume(Record, kw_only=True, frozen=True):
     front: str = ""
     current: tuple[str, ...] = ()
     joining: str | None = None
-    # It had no copies, and has been given to that site for good. This row is only its description.
+    # It had no copies, and has been given to that site. This row is only its description.
     goes_to: str | None = None
+    # How often it has been given.
+    moves: int = 0
 
     @property
     def holders(self) -> tuple[str, ...]:
@@ -180,7 +182,10 @@ class VolumeClaim(Record, kw_only=True, frozen=True):
 
 @model("volume_trail", home="site", key=("id",))
 class VolumeTrail(Record, kw_only=True, frozen=True):
-    """Both ends of a volume's one move keep this, so that no late message can bring it back."""
+    """Both ends of a volume's move keep this, so that no late message can bring it back."""
 
     id: str
+    project_id: str
+    # Where that many moves had brought it.
     site: str
+    moves: int

@@ -20,10 +20,10 @@ from skerry.models.plans import (
 )
 from skerry.models.ports import PortRow, Trail
 from skerry.models.usage import has_lost_nothing_since
-from skerry.networks.allowances import has_room, with_more
+from skerry.networks.allowances import has_room, idle_in, with_more
 from skerry.networks.names import find_names
 from skerry.networks.protocol import Readiness
-from skerry.runtime.errors import Refused, Unavailable
+from skerry.runtime.errors import Conflict, Refused, Unavailable
 
 
 def share_of(reader: Reader, project_id: str) -> Share:
@@ -131,6 +131,9 @@ def promise(tx: Transaction, project_id: str, amounts: Counts) -> None:
     """What used them is leaving for another site, which will take it with no allowance."""
     share = share_of(tx, project_id)
     for kind, n in amounts.items():
+        if idle_in(share, kind) < 0:
+            late = "Its quota has yet to follow it to this site. Nothing was done. Try again."
+            raise unready(Readiness(project_id, for_ports=True), late, Conflict)
         used, promised = with_more(share.used, kind, -n), with_more(share.promised, kind, n)
         share = replace(share, used=used, promised=promised, freed=with_more(share.freed, kind, n))
     tx.put(share)

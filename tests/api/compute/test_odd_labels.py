@@ -6,6 +6,7 @@ import pytest
 
 from simulation.fleet.client import COMPUTE, flavor_id
 from simulation.fleet.sets import begin_new_set, template
+from simulation.fleet.volumes import VOLUME, Cinder
 from skerry.models import labels
 from tests.compute.sets.owner import OwnedSet
 from tests.networks.neutron import Neutron, path_of
@@ -34,6 +35,13 @@ def test_a_name_that_its_client_cuts_short_removes_no_other(fleet, kind):
         tenant.request("DELETE", f"{path}/{quote(odd)}", None, SDK).expect(204)
         assert list(tenant.get(path).json[kind]) == ["c"]
         tenant.request("DELETE", f"{path}/c", None, SDK).expect(204)
+
+
+def test_nor_does_a_volumes_key(fleet):
+    volume_id = Cinder(fleet.tenant).make(metadata={"c": "1", "c#": "2"})
+    for key, status in ("c", 400), ("c%23", 200), ("c", 200):
+        path = f"{VOLUME}/volumes/{volume_id}/metadata/{key}"
+        fleet.tenant.request("DELETE", path, None, SDK).expect(status)
 
 
 def path_of_one(kind, admin):

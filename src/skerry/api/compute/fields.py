@@ -55,6 +55,24 @@ def query(request: Request, shape: type[T]) -> T:
     return convert(request.args, shape, "query parameter")
 
 
+class _AllMetadata(Fields):
+    metadata: Metadata
+
+
+class _OneItem(Fields):
+    meta: Metadata
+
+
+def metadata_in(request: Request) -> Metadata:
+    return request.json(_AllMetadata).metadata
+
+
+def item_in(request: Request) -> Metadata:
+    if list(item := request.json(_OneItem).meta) != [request.params["key"]]:
+        raise Invalid("The body must hold exactly the one item that the path names.")
+    return item
+
+
 def unsupported(feature: str) -> HttpRefusal:
     return HttpRefusal(501, f"Skerry does not support {feature}. Nothing was done.")
 

@@ -10,9 +10,10 @@ from msgspec import UNSET, field
 from skerry.api.compute.calls import Call, ComputeRoutes
 from skerry.api.compute.fields import (
     Count,
-    Fields,
     Metadata,
     Text,
+    item_in,
+    metadata_in,
     query,
     reference,
     show_time,
@@ -25,7 +26,7 @@ from skerry.api.messages import Response, json_response
 from skerry.api.routing import Access
 from skerry.listing.query import MAX_PAGE_ROWS
 from skerry.models.directory import Image
-from skerry.runtime.errors import Invalid, NotFound
+from skerry.runtime.errors import NotFound
 
 LAST_VERSION = 35
 LAST_WITH_METADATA = 38
@@ -40,14 +41,6 @@ class _Filters(Paged):
     min_ram: Count = field(default=0, name="minRam")
     min_disk: Count = field(default=0, name="minDisk")
     changes_since: Text | None = field(default=None, name="changes-since")
-
-
-class _Metadata(Fields):
-    metadata: Metadata
-
-
-class _Item(Fields):
-    meta: Metadata
 
 
 def add_routes(routes: ComputeRoutes) -> None:
@@ -99,15 +92,13 @@ async def delete(call: Call) -> Response:
 
 async def change_metadata(call: Call) -> Response:
     """A POST keeps the items that it does not name."""
-    items, keeps = call.request.json(_Metadata).metadata, call.request.method == "POST"
+    items, keeps = metadata_in(call.request), call.request.method == "POST"
     image = await _change(call, lambda old: old | items if keeps else items)
     return json_response({"metadata": image.properties})
 
 
 async def set_item(call: Call) -> Response:
-    item = call.request.json(_Item).meta
-    if list(item) != [call.request.params["key"]]:
-        raise Invalid("The body must have exactly the item that the path names.")
+    item = item_in(call.request)
     await _change(call, lambda old: old | item)
     return json_response({"meta": item})
 

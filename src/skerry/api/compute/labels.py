@@ -5,20 +5,12 @@ from urllib.parse import quote
 
 from skerry.api import odd_labels
 from skerry.api.compute.calls import Call, ComputeRoutes
-from skerry.api.compute.fields import Fields, Metadata, Tag, convert
+from skerry.api.compute.fields import Fields, Tag, convert, item_in, metadata_in
 from skerry.api.compute.servers import act, fetch
 from skerry.api.messages import Response, json_response
 from skerry.api.routing import Access
 from skerry.compute.orders import Edit
-from skerry.runtime.errors import Conflict, Invalid, NotFound
-
-
-class _AllMetadata(Fields):
-    metadata: Metadata
-
-
-class _OneItem(Fields):
-    meta: Metadata
+from skerry.runtime.errors import Conflict, NotFound
 
 
 class _AllTags(Fields):
@@ -46,12 +38,12 @@ async def list_metadata(call: Call) -> Response:
 
 
 async def replace_metadata(call: Call) -> Response:
-    server = await act(call, Edit(metadata=call.request.json(_AllMetadata).metadata))
+    server = await act(call, Edit(metadata=metadata_in(call.request)))
     return json_response({"metadata": server.metadata})
 
 
 async def merge_metadata(call: Call) -> Response:
-    server = await act(call, Edit(merge_metadata=call.request.json(_AllMetadata).metadata))
+    server = await act(call, Edit(merge_metadata=metadata_in(call.request)))
     return json_response({"metadata": server.metadata})
 
 
@@ -63,9 +55,7 @@ async def show_item(call: Call) -> Response:
 
 
 async def set_item(call: Call) -> Response:
-    item = call.request.json(_OneItem).meta
-    if list(item) != [call.request.params["key"]]:
-        raise Invalid("The body must hold exactly the one item that the path names.")
+    item = item_in(call.request)
     await act(call, Edit(merge_metadata=item))
     return json_response({"meta": item})
 

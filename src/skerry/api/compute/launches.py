@@ -40,6 +40,7 @@ from skerry.mapper import replace
 from skerry.models.filters import DEFAULT_GROUP, FIXED_GROUPS
 from skerry.models.formats import V0_9, fleet_uses
 from skerry.models.servers import reservation_of
+from skerry.models.volumes import DEVICES
 from skerry.runtime.errors import (
     Conflict,
     Forbidden,
@@ -98,7 +99,7 @@ class _NewServer(Fields, kw_only=True):
     metadata: Metadata = field(default_factory=dict)
     tags: tuple[Tag, ...] | UnsetType = UNSET
     security_groups: Annotated[tuple[_SecurityGroup, ...], _Few] = ()
-    block_device_mapping_v2: Annotated[tuple[Disk, ...], _Few] = ()
+    block_device_mapping_v2: Annotated[tuple[Disk, ...], Meta(max_length=1 + len(DEVICES))] = ()
     block_device_mapping: list[Any] | None = None
     access_ipv4: Text = field(default="", name="accessIPv4")
     access_ipv6: Text = field(default="", name="accessIPv6")

@@ -101,8 +101,8 @@ async def attach(call: Call) -> Response:
     )
     try:
         _, server = await sites.send(services, request, order, site, about)
-    except NotFound as refusal:
-        if not refusal.details.get("lacks_volume"):
+    except (NotFound, Invalid) as refusal:
+        if not {"lacks_volume", "goes_to"} & refusal.details.keys():
             raise
         await sites.bring(services, request, sent.volume_id, site)
         _, server = await sites.send(services, request, order, site, about)
@@ -177,6 +177,8 @@ def _disk_order(disk: Disk) -> DiskOrder:
         disk.source_type == "blank"
     ):
         raise Invalid("A volume's source is blank, or is a volume or an image with its uuid.")
+    if disk.is_root and not disk.uuid:
+        raise Invalid("A blank volume cannot boot. Give it no boot_index. Nothing was done.")
     ends = flag(disk.delete_on_termination, "delete_on_termination")
     order = DiskOrder(is_root=disk.is_root, ends_with_server=ends, tag=disk.tag)
     if disk.source_type == "volume":

@@ -1,4 +1,4 @@
-"""Reaching a volume. It is at the site that its id names, unless its first server was elsewhere."""
+"""Reaching a volume. It is at the site that its id names, unless it has moved to a server's."""
 
 from collections.abc import Awaitable, Callable
 from functools import partial
@@ -11,7 +11,7 @@ from skerry.api.network import model
 from skerry.api.network.canvass import Canvass
 from skerry.api.services import Services
 from skerry.compute.attachments.volumes import orders
-from skerry.compute.attachments.volumes.changes import elsewhere, no_such_volume
+from skerry.compute.attachments.volumes.changes import no_such_volume
 from skerry.compute.attachments.volumes.orders import About, Action
 from skerry.compute.launching import demands
 from skerry.compute.launching.resolving import named_in_request
@@ -94,51 +94,57 @@ async def send(
 
 
 async def bring(services: Services, request: Request, volume_id: str, site: str) -> None:
-    """Only a volume with no copies can move, and only once."""
+    """Only a volume with no copies can move."""
 
-    async def give(home: str, about: About) -> About:
-        if home == site:
-            return about
-        if about.arrival or services.homes.topology.group(home).number != site_number_of(volume_id):
-            raise elsewhere(volume_id, home)
-        asked = orders.Give(about.token, volume_id, goes_to=site)
+    async def give(home: str, about: About) -> None:
+        if home == site or about.arrival:
+            await send(services, request, orders.Edit(), home, about)
+        if home != site:
+            gone = await services.networks.when_ready(request.caller, home, partial(ask, home))
+            await send(services, request, orders.Edit(), site, replace(about, arrival=gone))
+
+    def ask(home: str) -> Awaitable[Volume]:
+        asked = orders.Give(request.caller.token, volume_id, goes_to=site)
         left_s = time_left(services.homes.runtime.clock)
-        gone = await services.homes.rpc.call_group(home, orders.GIVE, asked, left_s, PATIENCE_S)
-        return replace(about, arrival=gone)
+        return services.homes.rpc.call_group(home, orders.GIVE, asked, left_s, PATIENCE_S)
 
-    about = await _at_its_site(services, request, volume_id, give)
-    await send(services, request, orders.Edit(), site, about)
+    await _at_its_site(services, request, volume_id, give)
 
 
 async def _at_its_site(
     services: Services, request: Request, volume_id: str, ask: Callable[[str, About], Awaitable[T]]
 ) -> T:
-    about = About(request.caller.token, volume_id)
-    try:
-        return await ask(await _first_site(services, request, volume_id), about)
-    except Invalid as refusal:
-        if "goes_to" not in (details := refusal.details):
-            raise
-    if services.homes.topology.group(details["goes_to"]).retired:
-        raise no_such_volume(volume_id)
-    arrival = msgspec.convert(details.get("arrival"), Volume | None)
-    return await ask(details["goes_to"], replace(about, arrival=arrival))
+    site, asked = await _first_site(services, request, volume_id), set[tuple[str, int]]()
+    arrival: Volume | None = None
+    while (step := (site, arrival.moves if arrival else 0)) not in asked:
+        asked.add(step)
+        try:
+            return await ask(site, About(request.caller.token, volume_id, arrival))
+        except Invalid as refusal:
+            if not (site := refusal.details.get("goes_to", "")):
+                raise
+            arrival = msgspec.convert(refusal.details.get("arrival"), Volume | None)
+        if services.homes.topology.group(site).retired:
+            site, arrival = await _site_that_has(services, request, volume_id), None
+    raise Unavailable(f"Volume {volume_id} is on its way to another site. Try again.")
 
 
 async def _first_site(services: Services, request: Request, volume_id: str) -> str:
-    homes, caller = services.homes, request.caller
-    if homes.local.row(Volume, volume_id):
-        return homes.site
+    if services.homes.local.row(Volume, volume_id):
+        return services.homes.site
     if home := await model.home_of_id(services, volume_id):
         return home.name
-    if homes.topology.site_by_number(site_number_of(volume_id) or -1):
-        # That site is retired, and the volume may have left it.
-        canvass, owner = (
-            canvass_for(services, request),
-            None if caller.is_admin else caller.project_id,
-        )
-        scan = orders.Scan(caller.token, owner, only=volume_id)
-        for found, _ in await canvass.ask(await canvass.sites_of(owner), orders.SCAN, scan):
-            if found:
-                return found[0].site
+    if services.homes.topology.site_by_number(site_number_of(volume_id) or -1):
+        return await _site_that_has(services, request, volume_id)
     raise no_such_volume(volume_id)
+
+
+async def _site_that_has(services: Services, request: Request, volume_id: str) -> str:
+    """For one that was at a retired site, and may have left it."""
+    caller, canvass = request.caller, canvass_for(services, request)
+    scan = orders.Scan(caller.token, None if caller.is_admin else caller.project_id, only=volume_id)
+    answers = await canvass.ask(await canvass.sites_of(scan.project_id), orders.SCAN, scan)
+    last = max((found[0] for found, _ in answers if found), key=lambda v: v.moves, default=None)
+    if last is None or services.homes.topology.group(last.goes_to or last.site).retired:
+        raise no_such_volume(volume_id)
+    return last.site

@@ -8,8 +8,10 @@ from typing import Any
 
 from msgspec import UNSET, UnsetType, field
 
+from skerry.api import odd_labels
 from skerry.api.compute.ages import aged_response
 from skerry.api.compute.fields import (
+    Count,
     Fields,
     Flag,
     Metadata,
@@ -17,6 +19,8 @@ from skerry.api.compute.fields import (
     Text,
     convert,
     flag,
+    item_in,
+    metadata_in,
     number,
     query,
     show_exact_time,
@@ -92,18 +96,10 @@ class _Bootable(Fields):
     bootable: Flag
 
 
-class _Metadata(Fields):
-    metadata: Metadata
-
-
-class _Item(Fields):
-    meta: Metadata
-
-
 class _Search(Fields):
     name: Text | None = None
     status: Text | None = None
-    size: int | None = None
+    size: Count | None = None
     bootable: Text | None = None
     availability_zone: Text | None = None
     metadata: str = "{}"
@@ -181,7 +177,7 @@ async def all_metadata(services: Services, request: Request) -> Response:
     if request.method in ("GET", "HEAD"):
         volume = await sites.show(services, request, request.params["id"])
     else:
-        require_removable(sent := request.json(_Metadata).metadata)
+        require_removable(sent := metadata_in(request))
         edit = Edit(metadata=sent) if request.method == "PUT" else Edit(merge_metadata=sent)
         volume = await _change(services, request, edit)
     return json_response({"metadata": volume.metadata})
@@ -190,12 +186,13 @@ async def all_metadata(services: Services, request: Request) -> Response:
 async def metadata_item(services: Services, request: Request) -> Response:
     key = request.params["key"]
     if request.method == "DELETE":
+        if odd_labels.may_be_mistaken(request):
+            volume = await sites.show(services, request, request.params["id"])
+            odd_labels.require_unmistakable(request, key, volume.metadata)
         await _change(services, request, Edit(remove_metadata=key))
         return Response(200)
     if request.method == "PUT":
-        if list(sent := request.json(_Item).meta) != [key]:
-            raise Invalid("The body must have one item, with the key that the path has.")
-        require_removable(sent)
+        require_removable(sent := item_in(request))
         volume = await _change(services, request, Edit(merge_metadata=sent))
     elif key not in (volume := await sites.show(services, request, request.params["id"])).metadata:
         raise NotFound("The volume has no such metadata item.")
@@ -219,7 +216,7 @@ async def list_all(is_detailed: bool, services: Services, request: Request) -> R
         caller.token,
         sent.project_id if is_all else caller.project_id,
         {name: value for name, value in fields.items() if value is not None},
-        _metadata_in(sent.metadata),
+        _metadata_filter(sent.metadata),
         is_descending=pages.is_descending(request),
     )
     canvass = sites.canvass_for(services, request)
@@ -258,7 +255,7 @@ async def _read(
     answers = await canvass.ask(asked, orders.SCAN, replace(scan, after=marker, limit=limit + 1))
     every = [each for volumes, _ in answers for each in volumes]
     found = {each.id: each for each in every if not each.goes_to}
-    await asyncio.gather(*(follow(each.id) for each in every if each.id not in found))
+    await asyncio.gather(*map(follow, sorted({each.id for each in every} - found.keys())))
     runs = [pages.Run([], reached) for _, reached in answers]
     rows = pages.Run([_row(request, volume) for volume in found.values()])
     return pages.merged([rows, *runs], scan.is_descending, limit)
@@ -272,7 +269,7 @@ def _spell_order_as_neutron(request: Request) -> None:
         pairs += [("sort_key", key), ("sort_dir", way or "desc")]
 
 
-def _metadata_in(text: str) -> dict[str, str]:
+def _metadata_filter(text: str) -> dict[str, str]:
     """Clients write it as Python would."""
     try:
         return convert(ast.literal_eval(text[:4096]), Metadata, "metadata")

@@ -7,8 +7,7 @@ import msgspec
 
 from skerry.archive.gate import Gate
 from skerry.compute import claims
-from skerry.compute.attachments.volumes import copies, orders, rows
-from skerry.compute.attachments.volumes.moves import end_moves
+from skerry.compute.attachments.volumes import copies, moves, orders, rows
 from skerry.compute.attachments.volumes.orders import About, Attach, Delete, Detach, Edit, Extend
 from skerry.compute.limits import MAX_METADATA_ITEMS
 from skerry.compute.servers.actions import visible_server
@@ -30,7 +29,7 @@ MOST_SCANNED = 2000
 # All that a site takes from another of a volume that comes to it.
 _DESCRIPTION = (
     *("project_id", "user_id", "created_at", "updated_at", "size_gb", "copies", "image_id"),
-    *("is_bootable", "name", "description", "metadata"),
+    *("is_bootable", "name", "description", "metadata", "moves"),
 )
 
 
@@ -69,11 +68,12 @@ def serve_volumes(homes: Homes, tokens: Tokens, gate: Gate) -> None:
         volume = _visible(tx, site, caller, about)
         caller.require("member", volume.project_id)
         reconciled_settings(tx, site, takes_more=False)
-        if not tx.row(Volume, volume.id):
+        if (before := tx.get(Volume, volume.id)) is None or before.goes_to:
             if not isinstance(action, Delete):
                 shares.confirmed_copy(tx, volume.project_id, for_ports=True)  # So lists ask here.
             rows.charge(tx, volume.project_id, 1, volume.size_gb)
-            tx.put(VolumeTrail(id=volume.id, site=site))
+            for each in filter(None, (before, volume)):
+                moves.note(tx, each)
         match action:
             case Edit():
                 volume = copies.save(tx, _edited(volume, action))
@@ -99,7 +99,8 @@ def serve_volumes(homes: Homes, tokens: Tokens, gate: Gate) -> None:
             raise elsewhere(volume.id, site)
         if not volume.goes_to:
             shares.promise(tx, volume.project_id, volume.charge)
-        return tx.put(volume, goes_to=goes_to, updated_at=tx.now_ms)
+            volume = replace(volume, goes_to=goes_to, moves=volume.moves + 1)
+        return tx.put(volume, updated_at=tx.now_ms)
 
     async def give(_: Identity, about: orders.Give) -> Volume:
         volume = await homes.write_now(partial(leave, about))
@@ -119,11 +120,9 @@ def serve_volumes(homes: Homes, tokens: Tokens, gate: Gate) -> None:
         orders.SHOW, lambda r, a: _visible(r, site, tokens.check(a.token), a), any_node
     )
     homes.serve_read(orders.SCAN, scan, any_node)
-    homes.serve_read(
-        orders.ARRIVED, lambda r, ids: [i for i in ids if r.row(VolumeTrail, i)], any_node
-    )
+    homes.serve_read(orders.ARRIVED, moves.ended, any_node)
     serve_at_leader(homes, orders.GIVE, give)
-    end_moves(homes)
+    moves.end_moves(homes)
 
 
 def _visible(
@@ -132,17 +131,24 @@ def _visible(
     """One that is arriving is not stored yet."""
     require_all_known(reader, site)
     volume, trail = reader.get(Volume, about.volume_id), reader.get(VolumeTrail, about.volume_id)
-    if trail and trail.site != site:
-        raise elsewhere(about.volume_id, trail.site, goes_to=trail.site)
-    if not (volume or trail) and (arrival := about.arrival) and arrival.goes_to == site:
+    if (arrival := about.arrival) and _is_news(arrival, site, volume or trail):
         described = {name: getattr(arrival, name) for name in _DESCRIPTION}
         volume = Volume(id=about.volume_id, site=site, **described)
+    elif trail and trail.site != site:
+        raise elsewhere(about.volume_id, trail.site, goes_to=trail.site)
     if volume is None or not caller.has("reader", volume.project_id):
         raise no_such_volume(about.volume_id)
     if volume.goes_to not in (None, may_go_to):
         there, row = volume.goes_to or "", msgspec.to_builtins(volume)
         raise elsewhere(volume.id, there, goes_to=there, arrival=row)
     return volume
+
+
+def _is_news(arrival: Volume, site: str, known: Volume | VolumeTrail | None) -> bool:
+    if known is None or arrival.goes_to != site:
+        return arrival.goes_to == site
+    has_left = known.goes_to if isinstance(known, Volume) else known.site != site
+    return bool(has_left) and known.moves < arrival.moves and known.project_id == arrival.project_id
 
 
 def elsewhere(volume_id: str, site: str, **details: object) -> Invalid:

@@ -6,7 +6,7 @@ from contextlib import suppress
 from functools import partial
 
 from skerry.compute.attachments.volumes import orders
-from skerry.mapper import Homes, Transaction
+from skerry.mapper import Homes, Reader, Transaction
 from skerry.models.volumes import Volume, VolumeTrail
 from skerry.networks import shares
 from skerry.networks.asking import STEP_S
@@ -25,30 +25,46 @@ def end_moves(homes: Homes) -> None:
         while leaving.first() is None:
             has_news.clear()
             await has_news.wait()
-        by_site = defaultdict[str, list[str]](list)
+        by_site = defaultdict[str, dict[str, int]](dict)
         for volume in leaving:
-            by_site[volume.goes_to or ""].append(volume.id)
+            by_site[volume.goes_to or ""][volume.id] = volume.moves
         await asyncio.gather(*map(ask, by_site, by_site.values()))
 
-    async def ask(site: str, ids: list[str]) -> None:
+    async def ask(site: str, moves: dict[str, int]) -> None:
         with suppress(SkerryError):
-            over = {each for each in ids if homes.local.row(VolumeTrail, each)}
+            over = set(ended(homes.local, moves))
             if homes.topology.group(site).retired:
-                over.update(ids)
-            elif unknown := [each for each in ids if each not in over]:
+                over.update(moves)
+            elif unknown := {each: n for each, n in moves.items() if each not in over}:
                 over.update(await homes.read(site, orders.ARRIVED, unknown, STEP_S))
-            await homes.write_now(partial(_end, [each for each in ids if each in over]))
+            await homes.write_now(
+                partial(_end, {each: n for each, n in moves.items() if each in over})
+            )
 
     has_news = asyncio.Event()
     homes.watch(Volume, lambda _: has_news.set())
     homes.while_leading(partial(repeat, homes.runtime, "end volumes' moves", look, every_s=ROUND_S))
 
 
-def _end(ids: list[str], tx: Transaction) -> None:
-    for volume in tx.while_room(filter(None, (tx.get(Volume, each) for each in ids))):
-        if volume.goes_to and not tx.row(VolumeTrail, volume.id):
-            tx.put(VolumeTrail(id=volume.id, site=volume.goes_to))
-            shares.keep_promise(tx, volume.project_id, volume.goes_to, volume.charge)
+def ended(reader: Reader, moves: dict[str, int]) -> list[str]:
+    trails = (reader.get(VolumeTrail, each) for each in moves)
+    return [trail.id for trail in trails if trail and trail.moves >= moves[trail.id]]
+
+
+def note(tx: Transaction, volume: Volume) -> None:
+    """Its latest move has ended."""
+    site, project_id = volume.goes_to or volume.site, volume.project_id
+    if not ended(tx, {volume.id: volume.moves}):
+        tx.put(VolumeTrail(id=volume.id, project_id=project_id, site=site, moves=volume.moves))
+        if volume.goes_to:
+            shares.keep_promise(tx, project_id, site, volume.charge)
             tx.put(volume, updated_at=tx.now_ms)
-        elif tx.now_ms - volume.updated_at > DESCRIBED_FOR_MS:
-            tx.delete(volume)
+
+
+def _end(moves: dict[str, int], tx: Transaction) -> None:
+    for volume in tx.while_room(filter(None, (tx.get(Volume, each) for each in moves))):
+        if volume.moves == moves[volume.id]:
+            if not ended(tx, {volume.id: volume.moves}):
+                note(tx, volume)
+            elif tx.now_ms - volume.updated_at > DESCRIBED_FOR_MS:
+                tx.delete(volume)

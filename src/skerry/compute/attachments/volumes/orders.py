@@ -44,7 +44,7 @@ class About(Struct, frozen=True):
 
     token: str
     volume_id: str
-    # As the site that gave it to this one has it. It counts only if this one has never had it.
+    # As its giver has it. It counts only if this one knows of no later move.
     arrival: Volume | None = None
 
 
@@ -90,7 +90,7 @@ MAKE = Procedure[Make, Volume]("compute.make_volume", Make, Volume)
 CHANGE = Procedure[Change, Done]("compute.change_volume", Change, Done)
 SHOW = Procedure[About, Volume]("compute.show_volume", About, Volume)
 SCAN = Procedure[Scan, Found]("compute.volumes", Scan, Found)
-# At a site's leader: give a volume with no copies to that site, for good.
+# At a site's leader: give a volume with no copies to that site.
 GIVE = Method[Give, Volume]("compute.give_volume", Give, Volume)
-# Which of these volumes have come to the asked site.
-ARRIVED = Procedure[list[str], list[str]]("compute.arrived_volumes", list[str], list[str])
+# Which of these volumes have ended their move of that number, which was to the asked site.
+ARRIVED = Procedure[dict[str, int], list[str]]("compute.arrived_volumes", dict[str, int], list[str])
