@@ -117,6 +117,8 @@ class Copies:
         self._looks = defaultdict[tuple[str, int], int](int)
         self._told: dict[str, VolumeReport | None] = {}
         self._life = 0
+        # By volume: the life of its agent that last saw a front reach this copy.
+        self._seen_in: dict[str, int] = {}
 
     def follow(self, orders: list[VolumeOrder], report: Callable[[VolumeReport], None]) -> None:
         if self._life != self.host.agent.lives:
@@ -209,8 +211,15 @@ class Copies:
             return VolumeReport(*said)
         self._looks[key, order.generation] += 1
         looks = self._looks[key, order.generation]
-        if failed := tuple(name for name in holders if not self._served(order, (name,))):
-            return VolumeReport(*said, failed) if looks > PATIENCE else None
+        hosts = self._storage.hosts
+        if silent := [name for name in holders if not self._served(order, (name,))]:
+            # A silent copy may be the only one that has every write.
+            heard = (hosts[name] for name in order.current if name not in silent)
+            if not (order.is_new or any(c._seen_in.get(key) == c.host.agent.lives for c in heard)):
+                silent = [name for name in silent if name in (*order.fenced, order.joining)]
+            return VolumeReport(*said, tuple(silent)) if silent and looks > PATIENCE else None
+        for name in holders:
+            hosts[name]._seen_in[key] = hosts[name].host.agent.lives
         if self._is_torn(order):
             return VolumeReport(*said, is_torn=True)
         if order.joining and looks > COPYING and self._joined.get(key) != order.turn:

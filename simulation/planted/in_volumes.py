@@ -15,7 +15,7 @@ def trust_a_copy_that_is_being_made(take, tx, report):
 
 
 @plant("compute.attachments.volumes.copies.torn", WRITABLE, WHOLE)
-def keep_both_copies_of_a_torn_volume(_, reader, volume, keeps):
+def keep_both_copies_of_a_torn_volume(_, reader, volume):
     return volume
 
 

@@ -165,7 +165,7 @@ def test_a_restore_with_no_archive_never_serves_a_copy_that_was_dropped(no_archi
     assert rack.storage.known[rack.id] <= rack.storage.files_of(rack.id)[first]
 
 
-def test_either_host_is_enough_if_both_die_and_one_is_fenced(rack):
+def test_either_host_is_enough_if_both_die_once_the_other_is_fenced(rack):
     first, second = rack.volume.current
     for name in (first, second):
         rack.storage.hosts[name].power_off()
@@ -173,7 +173,23 @@ def test_either_host_is_enough_if_both_die_and_one_is_fenced(rack):
     rack.world.run_for(30)
     rack.storage.hosts[first].host.start()
     rack.site.change(first, fenced=False)
-    assert rack.writes_after(30)
+    assert not rack.writes_after(30)
+    assert rack.kinds_found() == ["short_volume"]
+    rack.site.change(second, fenced=True)
+    assert rack.writes_after(10)
+
+
+def test_a_fence_that_was_lifted_is_in_no_order(make_fleet):
+    rack = Rack(make_fleet(sites=1, hosts=1), volume_type="single-copy")
+    (copies := rack.storage.hosts[home := rack.volume.front]).power_off()
+    rack.site.change(home, fenced=True)
+    rack.world.run_for(5)
+    copies.host.start()
+    rack.world.run_for(5)
+    assert copies.orders[rack.id].fenced == (home,)
+    rack.site.change(home, fenced=False)
+    rack.world.run_for(5)
+    assert copies.orders[rack.id].fenced == ()
 
 
 def test_a_host_with_an_old_disk_is_refused_and_then_its_copy_is_made_again(rack):

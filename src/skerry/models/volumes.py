@@ -86,8 +86,6 @@ class VolumeReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     error: str | None = None
     # If the host has stored a higher turn than the order's, that turn. It then does nothing.
     later_turn: int = 0
-    # With `is_torn`: the copy that is the likeliest not to have gone back, if the front can tell.
-    keeps: str = ""
 
 
 class NewVolume(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -150,6 +148,7 @@ class Volume(Record, kw_only=True, frozen=True):
     front: str = ""
     current: tuple[str, ...] = ()
     joining: str | None = None
+    fenced: tuple[str, ...] = ()
     # It had no copies, and has been given to that site. This row is only its description.
     goes_to: str | None = None
     # How often it has been given.

@@ -62,12 +62,11 @@ def without(volume: Volume, names: Iterable[str]) -> Volume:
     )
 
 
-def torn(reader: Reader, volume: Volume, keeps: str) -> Volume:
+def torn(reader: Reader, volume: Volume) -> Volume:
     """Its copies may differ in writes that nobody was told of, so one is made from another."""
     if len(volume.current) < 2:
         return volume
-    names = working(reader, volume.current) or volume.current[:1]
-    kept, *others = sorted(names, key=lambda name: name != keeps)
+    kept, *others = working(reader, volume.current) or volume.current[:1]
     return replace(volume, current=(kept,), joining=next(iter(others), None))
 
 
@@ -77,7 +76,8 @@ def save(tx: Transaction, volume: Volume) -> Volume:
         idle_fronts = sorted(working(tx, volume.current), key=lambda name: name != volume.front)
         front = volume.guest_host or (idle_fronts or volume.current)[0]
         current = tuple(sorted(volume.current, key=lambda name: name != front))
-        volume = replace(volume, front=front, current=current)
+        fenced = tuple(name for name in current if is_off(tx, name))
+        volume = replace(volume, front=front, current=current, fenced=fenced)
         if (
             before is None
             or _way_of_writes(before) != _way_of_writes(volume)
@@ -155,7 +155,7 @@ def _order_hosts(tx: Transaction, volume: Volume) -> None:
         volume.device if has_guest else "",
         volume.standby if has_guest else None,
         addresses={n: at for n in (*volume.holders, volume.front) if (at := address_of(tx, n))},
-        fenced=tuple(name for name in volume.current if is_off(tx, name)),
+        fenced=volume.fenced,
     )
     named = [*volume.holders, volume.front, *filter(None, [common.standby])]
     is_whole = len(volume.current) >= volume.copies and not volume.fault

@@ -102,7 +102,7 @@ class VolumeHosts:
         unfit = {h.name for h in local.query(Host) if h.disabled or h.fenced or not h.up}
 
         def needs_care(volume: Volume) -> bool:
-            is_short = volume.joining or 0 < len(volume.current) < volume.copies
+            is_short = volume.joining or volume.fenced or 0 < len(volume.current) < volume.copies
             return bool(is_short) or not unfit.isdisjoint((*volume.current, volume.front))
 
         if self._has_news.is_set() or unfit != self._unfit:
@@ -184,11 +184,7 @@ def _after_failure(tx: Transaction, volume: Volume, report: VolumeReport) -> Vol
     if volume.current == (report.host,) and report.host in failed:
         return replace(volume, fault=_LOST, joining=None)
     volume = copies.without(volume, failed)
-    return (
-        replace(copies.torn(tx, volume, report.keeps), turn=tx.revision)
-        if report.is_torn
-        else volume
-    )
+    return replace(copies.torn(tx, volume), turn=tx.revision) if report.is_torn else volume
 
 
 def _after_error(tx: Transaction, volume: Volume, error: str) -> Volume:
