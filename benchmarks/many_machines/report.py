@@ -23,7 +23,7 @@ STEP_S = 15
 FAULT_STEP_S = 10
 MOST_NAMED = 5
 STOLEN_PERCENTS = (3, 10, 20, 35, 101)
-TARGET_MS = 100
+TARGET_MS, QUIET = 100, 0.1
 
 
 def merged(folder: Path) -> tuple[list[str], bool]:
@@ -56,7 +56,14 @@ def merged(folder: Path) -> tuple[list[str], bool]:
         counts = [count for record in fleet for count in record.links.get(role, ())]
         lines.append(f"links of {role} at the end of the timing: {spread(counts)}")
     lines += ["", *_by_stolen_cpu(fleet, result.figures)]
-    lines += ["", *_stalls(records, parts, result)]
+    apart = {name: Result.combined([part]) for name, part in parts.items()}
+    quiet = [parts[name] for name in apart if apart[name].machines[0].stolen < QUIET]
+    if 0 < len(quiet) < len(parts):
+        lines.append(
+            f"The same, from the {len(quiet)} loads whose machines lost under {QUIET:.0%}:"
+        )
+        lines += _by_stolen_cpu(fleet, Result.combined(quiet).figures)
+    lines += ["", *_stalls(records, apart, result)]
     for fault in records[0].faults:
         lines += ["", *_under(fault, result.figures)]
     lines += [*profiled, *_with_the_fleet(result, fleet).lines()]
@@ -84,10 +91,10 @@ def _by_stolen_cpu(fleet: list[Record], figures: Figures) -> list[str]:
     return columns(rows)
 
 
-def _stalls(records: list[Record], parts: dict[str, bytes], result: Result) -> list[str]:
+def _stalls(records: list[Record], parts: dict[str, Result], result: Result) -> list[str]:
     least_ms, slowest = result.figures.percentile_ms(OWN_SITE_LAUNCH, 99), []
     for sender in (record for record in records if f"part-{record.part}.json" in parts):
-        for launch in Result.combined([parts[f"part-{sender.part}.json"]]).figures.slow:
+        for launch in parts[f"part-{sender.part}.json"].figures.slow:
             if launch.took_ms >= least_ms:
                 holders = [record.machine for record in records if launch.site in record.sites]
                 slowest.append((launch, [sender.machine, *holders]))

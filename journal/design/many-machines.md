@@ -62,6 +62,7 @@ The last run of 1,000 sites grew by about 105 MB a node. With 50,000 projects we
 - **Projects and VMs are made at once,** with `--fill-meanwhile`. At 100 projects a second that should save five minutes of about thirty.
 - **Faults follow the timed span,** while the load goes on. Inside it, the cut sites' launches would have been the whole of the slowest 1%.
 - **Profiles are sampled from outside,** by py-spy, without stopping the process. So the product needs no profiler. The price is that a thread which falls idle in mid-sample is charged to the event loop.
+- **Probes record each machine's stalls,** of a core, the disk or the network, at a priority above the fleet's. The report sets them beside each slow launch.
 - **A last check that cannot finish** now fails the run and keeps its figures. It used to lose them.
 
 ## What is left

@@ -57,7 +57,7 @@ Ninety tenants on 300 sites are too slow to model. `--crowd 30 --sites 60` gives
 | **Seed 207, as shipped** | 0 | 1,329 |
 | Seed 207, on leaders at twice an idle core's cost, and not five times † | 0 | 885 |
 
-It costs about 30 notes a launch, as each tenant reads all of its sites up to four times a second. This has not run on real processes.
+It costs about 30 notes a launch, as each tenant reads all of its sites up to four times a second.
 
 ## At 5,000 sites
 
@@ -100,7 +100,7 @@ All but `roomy` ran for only 15 s, from 10 s after a fill, so they are cold. Lat
 
 ## What is left
 
-1. Run a giant at its limit, and the crowd, on real processes.
+1. A giant at its limit, and a crowd, have [run on 100 real sites](time-at-full-size.md#100-sites-tenants-at-their-limits-and-real-tools), but not on 300.
 2. At 5,000 sites, let a depot ask each neighbour for only its part, and count the stocks before a census.
 3. A site could answer the counts of many projects in one note, and the centre could take a region's use as one sum.
 4. Let a small project's rights rest at fewer sites, and keep the map of idle rights at fewer leaders.

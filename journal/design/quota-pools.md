@@ -102,10 +102,21 @@ So small a giant is near the load at which pooling ends. The last run may have m
 `verification/escrow` has three searches of a 403 through a depot, four rules that each break it when taken away, and walks in which the least load pools the project.
 The simulator has the scenario `pools`. `experiments/quota/collapse` runs among the slow tests.
 
+## On later seeds
+
+After [the census's later changes](../bugs/flood-before-pooling.md), `giant.py --kind plain` for 60 s gave these waits at the p99, on seeds 221 to 223.
+
+| Sites | 9% spare | Target | 3% spare | Target |
+|---|---|---|---|---|
+| 300 | 41; 42; 45 | 40 | 48; 57; 156 | 100 |
+| 1,000 | 48; 47; 145 | 55 | 100; 149; 316 | 150 |
+
+Seed 223 was not traced. On 300 real sites the giant's wait at 9% was 69.
+
 ## What is left
 
 1. See [the giant over its limit](quota-at-the-limit.md#what-is-left), which also has the runs at 5,000 sites.
 2. The guarded census stays although it gains nothing at 300 sites. At 5,000 it spares a burst the reading of every site.
-3. The model has not been run beside real processes on one trace.
+3. The model has been [set beside real processes](time-at-full-size.md#the-model-beside-real-processes) only for the other tenants.
 4. On 1,000 real sites the giant's wait was 327 ms at the p99 and the others' 151, on machines that were short of CPU. Neither has been traced. The fill also made a storm of dials there. First launches' notes to ledgers, depots and centres are a suspect.
 5. Pooling begins by a count of notes, which suits leaders up to about ten times slower than an idle core. It could go by the measured time of the centre's steps.

@@ -1,11 +1,11 @@
 # Where the time goes at full size
 
-**Result.** At the whole peak, the launch p99 is 250 ms at 300 sites, 459 at 1,000 and 889 at 5,000. The slowest launches are at sites whose machines lacked CPU, and not waits for rights.
-The index is the first thing to fail: it refuses 15% of polls at 1,000 sites, and most lists and polls at 5,000.
+**Result.** At the whole peak, the launch p99 is [198 ms at 300 sites](#300-sites-twice-more), against a target of 100 and a limit of about 70. It is 459 at 1,000 and 889 at 5,000.
+At 300 sites the tail follows the machines that lost CPU to their hosts, those of the load among them. Between quiet machines it was 82, and nearly all of that was the wait for rights.
 
-**Decision.** Next come the index's cost for each row and poll, the dials that follow its refusals, and the directory's cost for each new project.
+**Decision.** The quota policy stays as it is. A figure near 100 needs quieter machines before it needs other code.
 
-## Questions for many machines
+
 
 One machine of 32 cores carries a third of the peak at most, and a giant's collapse needs hundreds of sites that all ask one centre.
 
@@ -259,3 +259,100 @@ One machine of 32 cores holds 100 sites, with no tunnel between them.
 
 The index, reads and the census have changed since, and the load now connects ahead and gives the giant a machine of its own. What is the p99 on a new seed, and what is left on quiet machines?
 Then 100 sites on 14 machines, which one machine could not carry, time the tools' load and giants at their limits.
+
+## 300 sites, twice more
+
+Each is one run of the stated peak with a giant at 9% spare, timed for 120 s, with 1% loss and HTTPS. No answer was wrong, and no launch failed.
+**The two differ in code, seed, machines, interpreter and the load's own set-up,** so they show no one change's gain.
+
+| | First | Second | Limit |
+|---|---|---|---|
+| Build; seed; Python 3.11 | `da7b606f`; 9707; a plain build | `3993c018`; 9808; Debian's | |
+| Machines of the fleet and of the load | 42 and 8, the best of 56 | 44 and 10 | |
+| CPU that their hosts took, %: median; 90%; worst | 17; 40; 60 | 11; 33; 51 | |
+| Seconds until half of the machines had started; 90%; the last | 24; 24; 24 | 26; 27; 27 | |
+| The same, until filled | 150; 152; 152 | 157; 160; 160 | |
+| A launch's p50; p95, ms | 17; 129 | 11; 90 | 1.5, and the client's round trip of 2 |
+| **Its p99**; p99.9 | 365; 4,188 | **198**; 469 | about 70 |
+| The wait for rights alone, p99: all; the giant | 87; 87 | 69; 69 | about 70; 16 |
+| A status call's p99 | 164 | 117 | |
+| Each site's own p99: at half; at 90%; the last | 194; 758; 9,414 | 150; 282; 907 | |
+| Cores: site nodes; index nodes; other region nodes; agents | 79; 17; 2; 4 | 61; 9; 1.5; 4 | about 11 in all |
+| A site node's loop on a core, %: median; 90%; busiest | 7; 13; 43 | 6; 10; 43 | |
+| The same, waiting for a core | 4; 16; 47 | 1; 7; 24 | |
+| Polls and listings refused | 198 | 0 | |
+
+The rest of a loop's time is spent waiting for messages or disks. A disk write took 0.2 ms at the median machine.
+
+| The second run's parts, mean ms | Late load | Connecting | Outside the handler | Forwarding | Committing | Rights |
+|---|---|---|---|---|---|---|
+| Typical | 1.0 | 0 | 6.1 | 1.7 | 3.7 | 0 |
+| Slowest 1% | 37 | 60 | 122 | 30 | 24 | 36 |
+
+The next table has the share of launches that took over 100 ms, in %, by their largest part. The target allows 1 in all.
+
+| CPU taken from the site's worst machine | Launches | p99 | In all | Late load | Connecting | Outside the handler | Forwarding | Committing | Rights |
+|---|---|---|---|---|---|---|---|---|---|
+| Under 3% | 20,917 | 144 | 2.10 | 0.32 | 0.20 | 1.18 | 0 | 0.01 | 0.39 |
+| 3 to 10% | 64,614 | 162 | 2.69 | 0.28 | 0.31 | 1.38 | 0.04 | 0.03 | 0.64 |
+| 10 to 20% | 83,010 | 179 | 3.25 | 0.30 | 0.32 | 1.52 | 0.11 | 0.12 | 0.87 |
+| 20 to 35% | 17,310 | 305 | 8.06 | 0.28 | 0.92 | 3.72 | 0.68 | 1.00 | 1.46 |
+| Over 35% | 17,881 | 308 | 10.53 | 0.31 | 0.71 | 4.23 | 2.29 | 1.45 | 1.53 |
+
+**Why the last were last.**
+
+1. **The load's own machines.** The four that lost 6% of their CPU or less saw a p99 of 111 to 143. The three that lost 28% or more saw 215 to 281, at the same sites.
+   So the time outside the handler is not a node's long steps, as the table below shows.
+2. **The network between machines stood still,** for 15 ms or more, 2.7% of the time at the median machine and 25% at the worst. It runs through tunnels in user space.
+   Stalls of any kind covered half of the time of 78% of the slowest launches. The same test 3 s later is met by 49%, so it shows bad machines more surely than single stalls.
+3. **Starved sites.** Forwarding and committing matter only where a machine lost over 20%. So no rule for commits would have moved the p99 much, and we did not try `--split-sites`.
+4. **Rights** take 0.4 to 0.6% of launches past 100 ms even on quiet machines, which is half of what the target allows. Of the waits over 70 ms, 87% were small tenants'.
+
+| The load's machine; the site's worst | Launches | p50; p99; p99.9 | Over 100 ms, % | Outside the handler | Rights |
+|---|---|---|---|---|---|
+| **Both lost under 10%** | 34,260 | 6.0; **82**; 185 | 0.53 | 0.02 | 0.48 |
+| Under 10%; 10 to 20% | 36,049 | 9.4; 101; 233 | 1.01 | 0.13 | 0.63 |
+| Under 10%; over 20% | 14,763 | 16; 202; 351 | 5.13 | 1.31 | 1.34 |
+| Over 10%; under 10% | 51,271 | 11; 194; 450 | 3.88 | 2.21 | 0.65 |
+
+That first row is a sixth of the launches, chosen after the run, and has none of the giant's. It is no result for the whole fleet, which stays at 198.
+
+In the first run one process of the load ran up to 2.6 s late for the first 13 s, and made over 40% of the slowest 1%. Its own handshakes are the suspect. The load now connects before it begins, and that did not recur.
+
+### Keeping cores awake made it worse
+
+| 42 sites on six machines, periods of 30 s in turn | Idle | Awake | Idle | Awake |
+|---|---|---|---|---|
+| A launch's p50; p99, ms | 7.5; 60 | 17; 105 | 9.5; 91 | 19; 255 |
+| CPU taken from the worst machine, % | 15 | 5 | 29 | 4 |
+
+The loops ran at the lowest priority. They lowered the stolen share and doubled the median, so we dropped them. Choosing machines by `check` did not help either: the best of 56 then lost 54% in the set-up.
+
+### The model beside real processes
+
+| The stated load on seed 9808, without the giant | Modelled, a quarter of it | Real |
+|---|---|---|
+| Launches that waited for rights, % | 3.5 | 3.6 |
+| The p99 of that wait, ms | 57 | 69 |
+
+The tenants are drawn from the same seed, but the giant takes an eighth of the real load, and launches fall at other moments.
+
+## 100 sites: tenants at their limits, and real tools
+
+Each is one run of 60 s of `3993c018`, on 13 machines and three for the load. Their hosts took 1 to 3% of the CPU at the median, and up to 28%. No answer was wrong, and no call failed.
+
+| Load; seed | Launches a second | p50; p99, ms | Each kind's p99 | 403s; their p99 | Cores |
+|---|---|---|---|---|---|
+| `tight` and `bursty`, and a giant at 9%; 9813 | 561 | 6.8; 154 | 102, 450 and 67 | none | 23 |
+| The same, with the giant at its limit | 561 | 8.9; 614 | 111, 270 and 934 | 262; 1,012 | 24 |
+| `full`, and a giant at its limit; 9812 | 336 | 8.2; 773 | 550 and 889 | 2,328; 944 | 20 |
+| The tools' load; 9811 | 566 | 8.9; 412 | | 18; 1,998 | 39 |
+
+The rates and times are of launches at their own site, with those that were refused.
+
+- **A giant at its limit** got no 503, and its 403s came within the target of 1.2 s. It took `tight` from 102 to 111.
+- **In `full`,** three in ten of 1,000 tenants have a limit below their peak. Launches with rights in hand had a p99 of 36, but the fleet took about 1.4 times the CPU for each launch.
+- **`bursty` owes its tail to one burst of 229.** Most of its time was spent connecting, or outside the handler. One process of the load makes those handshakes, and its start of 1 s is too short for them.
+- **The tools' load** had a p99 of 86 at the sites of quiet machines. One machine lost 28% of its CPU, and its sites had 1,141, mostly in forwarding. A new port's p99 was 735, and that of a launch that moved its port 513.
+
+We first tried one machine of 32 cores. `tight` and `bursty` overloaded it, as its host took 23%, and a third of the launches failed. `full` had a 403's p99 of 5.9 s there, with a typical commit of 45 ms.
