@@ -119,3 +119,16 @@ def test_a_new_leader_tells_what_the_last_did_not(fleet, neutron, network, monke
     assert (
         fleet.leader(fleet.regions[0]).program.homes.local.query(ToldRow).count() == len(ports) + 1
     )
+
+
+def test_a_port_is_told_within_5_s_though_its_leader_dies_first(fleet, neutron, network):
+    there = neutron.at(FAR)
+    there.port(network)
+    fleet.world.run_for(7)
+    port = there.port(network)
+    fleet.world.run_for(told.GATHER_S - 0.2)
+    (leader := fleet.leader(FAR)).kill()
+    fleet.world.run_for(5 - told.GATHER_S)
+    silence(fleet)
+    leader.start()
+    assert statuses(neutron, "port")[port["id"]] == "UNKNOWN"

@@ -76,6 +76,7 @@ class Teller:
 
     async def _run(self) -> None:
         homes, self._round = self._homes, 0
+        self._is_awaited.set()  # What the last leader left untold has waited already.
         if not self._is_watching:
             self._is_watching = True
             for name, kind in KINDS.items():
@@ -129,6 +130,7 @@ class Teller:
             await (self._send(self._round, list(keys)) if self._round else self._send_all())
         except BaseException as error:
             self._changed |= keys
+            self._is_awaited.set()
             self._round = 0 if isinstance(error, Conflict) else self._round
             raise
         told.set()
