@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 
-from verification.record.checks.record import INF, Record, site_of
+from verification.record.checks.record import HEAL_S, INF, Record, site_of
 from verification.record.checks.thing_model import AT_SITE, IN_PLAN, NEVER, Sighting, Thing, holds
 from verification.record.workload import GOOD, NETS, SETS, UNSURE, Line
 
@@ -40,6 +40,14 @@ def lacks_a_site(call: Line) -> bool:
     return call["kind"] in AT_SITE and bool(call.get("unavailable"))
 
 
+def is_last_known(record: Record, thing: Thing, call: Line) -> bool:
+    """An aggregate has no status to say so, so its list only counts the silent sites."""
+    zone = thing.make and thing.make.get("zone")
+    return bool(zone and lacks_a_site(call)) and record.is_away(
+        zone, call["t0"] - HEAL_S, call["t1"]
+    )
+
+
 def gather_things(record: Record) -> None:
     def thing_of(key, call):
         if key not in record.things:
@@ -68,9 +76,9 @@ def gather_things(record: Record) -> None:
         for key, fields in call.get("saw", {}).items():
             thing = thing_of(key, call)
             thing.ids.add(fields["id"])
-            thing.reads.append(
-                Sighting(vouched_time(record, call, fields), call["t1"], fields, call)
-            )
+            since = vouched_time(record, call, fields)
+            since = -INF if is_last_known(record, thing, call) else since
+            thing.reads.append(Sighting(since, call["t1"], fields, call))
             record.with_id[fields["id"]], thing.born = thing, min(thing.born, call["t1"])
             thing.seen_until = max(thing.seen_until, thing.reads[-1].since)
             if thing.make and thing.who != call["who"] != "admin":
@@ -104,6 +112,23 @@ def gather_things(record: Record) -> None:
                     and q.get("name") in (None, thing.key)
                 ):
                     thing.reads.append(Sighting(since, call["t1"], None, call))
+
+
+def may_fail_to_boot_from(record: Record, server: Thing) -> float:
+    """That frees its ports. It takes hosts that were made to fail before it was seen to run."""
+    ran_at = min(
+        (r.end for r in server.reads if r.seen and r.seen.get("state") == "ACTIVE"), default=INF
+    )
+    return min(
+        (
+            max(f["t0"], server.t0)
+            for f in record.faults
+            if (f.get("how"), f.get("group")) == ("flaky", server.make["site"])
+            and f["t0"] < ran_at
+            and f["t1"] > server.t0
+        ),
+        default=INF,
+    )
 
 
 def gather_effects(record: Record) -> None:
@@ -141,10 +166,11 @@ def gather_effects(record: Record) -> None:
                     "how": "attach",
                 }
             )
-            if server.doomed < INF:
+            freed_from = min(server.doomed, may_fail_to_boot_from(record, server))
+            if freed_from < INF:
                 port.writes.append(
                     dict(
-                        t0=server.doomed,
+                        t0=freed_from,
                         t1=server.gone,
                         status=504,
                         set={"device": ""},
@@ -417,5 +443,6 @@ def check_ages_of_ports(record: Record) -> None:
                 if call["t0"] < record.things[key].gone < record.as_of(call, call["age"])
                 and not record.things[key].spoilt
                 and not call["saw"][key].get("age")
+                and not (lacks_a_site(call) and call["saw"][key].get("state") == "UNKNOWN")
             ]:
                 record.flag("L1 a list of ports is older than it says", call, stale)

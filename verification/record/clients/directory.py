@@ -42,6 +42,7 @@ async def use_directory(client: ThingClient, kind: str) -> None:
         rng.choice([0.5, 2, 5]),
         key=key,
         set={"name": name} if kind in ("project", "user") else None,
+        **({"zone": body["availability_zone"]} if kind == "aggregate" else {}),
     )
 
 

@@ -164,6 +164,7 @@ class ThingClient:
         )
         if "skerry-age-ms" in got:
             line["age"] = int(got["skerry-age-ms"])
+        if {"skerry-age-ms", "skerry-unavailable-sites"} & got.keys():
             line["unavailable"] = int(got.get("skerry-unavailable-sites", 0))
         if status >= 400:
             line["msg"] = (

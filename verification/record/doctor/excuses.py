@@ -1,8 +1,8 @@
-"""Spoilers that show how little a wrong clock, a retired region or an earlier outage excuses."""
+"""Spoilers that show how little a wrong clock, a retired region or another's outage excuses."""
 
 from verification.record.checks.record import site_of
 from verification.record.doctor.sample import Sample, middle, shows
-from verification.record.doctor.things import lost_usage, past_usage_changes
+from verification.record.doctor.things import lost_usage, past_usage_changes, repeat_at
 
 
 def set_region_clocks_wrong(sample: Sample) -> None:
@@ -73,3 +73,35 @@ def admin_refused_after_a_new_login(sample: Sample) -> None:
     sample.lines.append(dict(op="retired", t0=t, t=t + 1, region="region-09"))
     sample.lines.append(dict(op="admin_login", t0=t + 20, t1=t + 21))
     sample.lines.append(call | dict(status=401, msg="", t0=t + 30, t1=t + 31))
+
+
+@shows("B1 a read shows a deleted aggregate")
+def deleted_aggregate_is_listed_beside_another_silent_site(sample: Sample) -> None:
+    call = middle(c for c in sample.pick_things("aggregate", "list", 200) if c["saw"])
+    for key in call["saw"]:
+        sample.things[key].make["zone"] = sample.sites[0]
+    sample.add_fault("cut", [sample.sites[1]], sample.zero + 490, sample.zero + 510)
+    repeat_at(sample, call, 500, unavailable=1)
+
+
+@shows("L1 a list of ports")
+def deleted_port_is_unknown_though_no_site_is_named(sample: Sample) -> None:
+    call = max(sample.pick_things("port", "list", 200), key=lambda call: len(call["saw"]))
+    call.update(age=1, unavailable=0, t1=sample.zero + 500)
+    for fields in call["saw"].values():
+        fields["state"] = "UNKNOWN"
+
+
+@shows("R1 a read shows an old device")
+def port_is_free_though_only_other_sites_fail_boots(sample: Sample) -> None:
+    call, launch = next(
+        (read.call, launch)
+        for launch in sample.pick_things("server", "make", 202)
+        if launch.get("port")
+        for read in sample.things[launch["port"]].reads
+        if read.seen and read.call["verb"] == "get"
+        if launch["t1"] < read.since <= read.end < sample.things[launch["key"]].doomed
+    )
+    call["saw"][launch["port"]]["device"] = ""
+    for site in set(sample.sites) - {launch["site"]}:
+        sample.add_fault("rough", [], launch["t0"] - 1, call["t1"], group=site, how="flaky")

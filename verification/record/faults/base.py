@@ -16,7 +16,7 @@ class Faults:
         self.load = load
         self.lab = load.lab
         self.rng = random.Random(seed + 1)
-        self.busy = set()
+        self.busy, self.saved_guests = set(), {}
         self.moves, self.gone = 0, set()
         self.parents = {s["name"]: s["parent"] for s in self.lab.sites if s.get("parent")}
         self.members = {**load.nodes, **{r: list(m) for r, m in load.regions.items()}}
@@ -106,10 +106,12 @@ class Faults:
         )
 
     def save_guests(self, agent: str) -> None:
-        """An agent rewrites its record when it starts."""
-        for line in (
-            (Path(self.process(agent)["data_dir"]) / "guests.jsonl").read_text().splitlines()
-        ):
+        """An agent rewrites its record when it starts. One that failed to start has not."""
+        text = (Path(self.process(agent)["data_dir"]) / "guests.jsonl").read_text()
+        if text == self.saved_guests.get(agent):
+            return
+        self.saved_guests[agent] = text
+        for line in text.splitlines():
             with contextlib.suppress(ValueError):
                 self.load.note(op="guest", **json.loads(line))
 
