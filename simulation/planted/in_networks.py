@@ -17,6 +17,11 @@ def count_no_port(_count, *_arguments):
     return None
 
 
+@plant("compute.attachments.ports.rows.save_server", "ports and their claims agree")
+def change_a_port_but_not_its_servers_copy(_save_server, _tx, server):
+    return server
+
+
 @plant("networks.blocks.grants.Grants._free", "an address is at one site")
 def grant_a_block_that_another_site_has(_free, grants, lack):
     return fitting(grants._plan, lack)

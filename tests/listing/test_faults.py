@@ -137,6 +137,20 @@ def test_server_launched_just_before_its_site_lost_quorum_is_listed_there(make_f
     assert listed(fleet, leader) == ({"old": "UNKNOWN", "new": "UNKNOWN"}, ["site-003"])
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/lone-follower-lacks-its-last-write.md"
+)
+def test_a_follower_lists_its_last_launch_though_its_site_then_lost_quorum(make_fleet):
+    fleet = make_fleet()
+    leader, (follower, other) = fleet.leader("site-003"), fleet.followers("site-003")
+    fleet.tenant.at(follower).boot(name="old")
+    fleet.world.run_for(2)
+    fleet.tenant.at(follower).launch(name="new").expect(202)
+    for node in (leader, other):
+        node.power_off()
+    assert listed(fleet, follower) == ({"old": "UNKNOWN", "new": "UNKNOWN"}, ["site-003"])
+
+
 def test_sites_turn_to_another_region_and_come_back(fleet):
     for node in index_nodes(fleet, "region-01"):
         node.kill()

@@ -79,6 +79,7 @@ def test_an_overloaded_slow_node_refuses_its_own_clients_but_no_delete_and_no_op
     for client, path in (fleet.admin, f"/fleet/v1/groups/{HOME}"), (fleet.anonymous, "/healthz"):
         assert not refused([client.at(slow).begin("GET", path) for _ in range(10)])
     assert share(launches, 429) > 0.6
+    assert all(int(call.result().headers["retry-after"]) >= 1 for call in refused(launches))
     assert all(call.result().status < 500 for call in launches)
     assert took_s(refused(launches), 50) < 0.5 + 0.1
 
