@@ -53,6 +53,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A directory change was confirmed after a restore had lost it](restore-during-a-directory-change.md)
 - [A disabled project was listed as enabled](disabled-project-listed-as-enabled.md)
 - [A down host's server showed its power](down-hosts-server-showed-its-power.md)
+- [A follower that is left alone lacks its own last write](lone-follower-lacks-its-last-write.md)
 - [A hub of one spent rights that it had paid away](lone-hub-spent-what-it-had-paid.md)
 - [A hub of one went on without writes that its parent had](hub-asked-too-few-for-its-log.md)
 - [A restore took the wrong end of a live migration](restore-took-the-wrong-end-of-a-live-move.md)

@@ -1,6 +1,6 @@
 # The outside check replays a host's record after a failed start
 
-**Open.** The bug is in `verification/record`, and not in Skerry.
+The bug was in `verification/record`, and not in Skerry.
 
 **Found by** a model, tracing a run of `--profile full_disks` (seed 1040112).
 
@@ -9,6 +9,6 @@
 **Cause.** An agent rewrites `guests.jsonl` when it starts, so the check copies that file into its record before each start. On a full disk the start can fail, and the file is then copied again before the next.
 One site's 78 lines, and later its 462, came twice, so the check replayed old guests on top of later ones. With each line taken once, the same record passes every check.
 
-**Not yet tried.** `Faults.save_guests` could skip a file that it has just saved. That changes a fault test, so a second model should read it.
+**Fix.** `Faults.save_guests` skips a file that is as it last saved it.
 
 **Test.** None.

@@ -176,3 +176,59 @@ An outside set of 270 scripts, each of which once showed a fault on real process
 | Run a release older than 0.8.0 beside this one, which is refused | 9 | No verdict |
 | Upload an image that is now refused | 1 | No verdict |
 | Lacked CPU, or drew an unfit link | 3 | One held when it was run again. `thin-link-collapses-under-listings` and `long-wan-copy-resets-the-upload` have no verdict. |
+
+## Silent sites' ports, the native table and witnesses
+
+A model that wrote none of these tried to break them, on seven cores that were seldom idle. So it judged answers, and no times. It found no loss.
+
+| Found | Result |
+|---|---|
+| A new leader gathered for 3 s before it told its region of ports, so a list could lack a port that was 7 s old at the cut. | Fixed. The simulator showed it, and has the test. |
+| A follower that was left alone 14 ms after an edit listed the former text. | [Open](../bugs/lone-follower-lacks-its-last-write.md) |
+| Three copies of one keyed launch with no zone met a full quota. Two got 403 after 7 s, and the third 503 at its deadline, with cores 10% idle. | Not traced. Nothing was created. |
+| `verification/record` would call a list too old for a deleted port that it showed as `UNKNOWN`, beside a named site. | The check was wrong. It may explain seed 6302's alarm, which did not come again. |
+
+### Ports
+
+A client made ports and floating addresses until their site was cut or killed, in five ways. In two of them, both through that large site's own endpoint, later lists gave 200 and lacked the rows of the last 1.1 to 2.2 s.
+Each named one silent site. All 72 reads of such rows by id, name or description, or with `complete=true`, were refused. So a tool that reads by id never takes one for deleted, but one that searches a whole list by itself can, as for servers.
+
+In the simulator, six seeds of random ports, launches and bindings gave the same rows for some 50 searches before and after a cut, or a refusal.
+
+### The native table
+
+| Run | Result |
+|---|---|
+| The 161 quick tests of listings and rows, and the `index` run below, with AddressSanitizer and UBSan | No report |
+| Some 9,000 random updates, with restores, late projects, repeats and rows of 80 kB, beside the Python index that it replaced | Six of eight seeds had the same rows, graves and digests throughout. In two, the native table gave up a relic sooner, and noted the loss. |
+| A poll after each, against the time at which each row had arrived | It missed none. The Python index missed 14 graves of 82,744 rows, and so did the ranks that sorted polls still use. The generator's restores reuse revisions, which may be why. That was not traced. |
+
+### Recorded runs
+
+| Seed | Options | Calls | Verdict |
+|---|---|---|---|
+| 6302 | `hub_disks`, which drew one restore | 16,788 | Held |
+| 77102 | `cuts`, 4 sites | 19,602 | Held |
+| 77103 | `index`, 3 sites, sanitized | 10,268 | **Broken:** the follower's edit |
+| 77104 | `region_restore`, 4 sites | 21,975 | Held |
+| 77105 | `hosts`, 3 sites | 24,877 | **Broken:** the keyed launch's 503 |
+| 77106 | `hubs` | 19,880 | Held |
+
+### Other runs
+
+All held.
+
+| What | Faults |
+|---|---|
+| Quota at a restored hub | With its parent dead, four tenants at their limits idled, deleted, launched again or had their limits lowered. The hub then lost its disk, twice. No tenant ran more than its limit. |
+| Far replicas | Hubs of one and two took 1,645 writes of 25 kB, through about ten far snapshots each, while their parents' nodes rebooted. Each lost all its nodes' disks twice, and no write. |
+| Witnesses | A site of 14 hosts twice lost a node and ten hosts, and twice its power with a node and a host dead. It went on each time. Twice more an old disk hid writes, and it waited. No read went back. |
+| An upgrade from `723977d7` | A site, a region and then the rest restarted under launches, ports, rules, projects and four pollers. Nothing was lost, also after a cold start, and no call got a 5xx. 0.8.0 then refused a node's directory, and changed no file. |
+| A new site | It joined while another was cut. That one gave 503 for its name and its server, never 400 or 404, and served them 8 s after the heal. |
+| Uploads | Of 37 with odd sizes, framings and kinds of `qcow2`, only the whole ones became active. |
+| Bills | With a site cut or retired, each report was right or refused, also for a deleted project and for a launch in the cut. |
+| Disks | An evacuated guest's old copy outlasted its host's return, a power cut, a rebuild and `host enable`. It went with the fence. |
+| Secrets | No data directory had a token, an `adminPass`, a credential's secret or the admin's password. A set's user data was at its region and at five of seven sites, as many as it has trustees. |
+| Launches with ports | 36 raced with two scattered ports each for whole hosts, also in groups. All ran. |
+| Filters | Of 11 properties named like parameters, the two that are Skerry's own were refused. `fields` and the others that are not Glance's filtered. |
+| 23 scripts of earlier faults of ports and lists | 22 held, and one needs 0.6.0 beside this release. |

@@ -101,7 +101,7 @@ A larger site [seats every live host](every-host-a-witness.md).
 [the known false alarm](../bugs/checker-misses-a-lists-silent-sites.md), as far as could be told, for a cut large site's aggregates. About 160 seeds of `hubs` found one bug of hubs.
 
 Sixty later seeds found [two more](../bugs/image-left-behind-at-two-hubs.md). In a third, a large site's node on a starved core answered a listing 10.3 s late by the check's count. Its cause was not found, and later code takes that seed another way.
-A short run of `hub_disks` with seed 6302, on two busy cores, drew only cuts and kills. In 15,414 calls it lost no write. It reported a quota of volumes passed three times, and one list of ports that was older than it said. Neither was explained at the time.
+A short run of `hub_disks` with seed 6302, on two busy cores, drew only cuts and kills. In 15,414 calls it lost no write. It reported a quota of volumes passed three times, and one list of ports that was older than it said. Neither was explained at the time. The list was [probably a false alarm](check-of-0.9.0.md#silent-sites-ports-the-native-table-and-witnesses).
 
 On real processes, a hub of one was put back on an old copy of its disks in a cut, and launched a server. It answered 404 for one that only its parent had. At the heal it refused for 0.1 s, began a new epoch, and kept its own history.
 The parent kept the other in a file, which `skerry doctor` named. The design says that such a hub stops. It stops only for that moment, as the two histories cannot be merged, and a person would have nothing to decide.

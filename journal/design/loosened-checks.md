@@ -217,3 +217,32 @@ Such a list was refused, and [now has that site's last known rows](ports-of-a-si
 ## A backlog that drained too soon
 
 `test_no_ending_waits_behind_a_tenants_images` first checks that its site is still behind. Once [replicated rows were compressed](cheaper-projects.md), the site had caught up by then. Its backlog is now 300 images, and was 150. Its bound and seed are the same.
+
+## A sixth reading: the native table, silent sites' ports and witnesses
+
+A model that wrote none of those changes read the three entries above, every test and check that lost lines since `da7b606f`, and the 25 checks that have lost most since 0.8.0. It planted two bugs.
+
+| Was looser | Now |
+|---|---|
+| No planted bug tripped "ports and their claims agree", once adoption had gone. | One leaves a server's copy of its port unchanged, and seed 1 catches it. |
+| A slow node's 429 was no longer checked for `Retry-After`. | It is. The value is always 1, so the test no longer expects more. |
+
+| Sound | What tests its promise |
+|---|---|
+| The deleted test of a keeper too old to read its copy back | 0.8.0 serves that call, and nothing older may run beside this release. |
+| `test_filters.py` no longer compares `plans_at`. | That is a revision, which a restore changes. `test_restored_host_filters.py` tests its use. |
+| Three tests counted the rows that a poll decoded. | It decodes none. Two keep their counts of listed rows, and `test_rows.py` compares a shelf with a sorted list. No test bounds the rows that a poll passes over. |
+| A forged push is sent by the test itself. | All three must still be counted as dropped. |
+| The doubled backlog, the old agent's guest, and the six named witnesses | Each restores its test's premise. |
+| The model of notices, the split index's excuses, and the bugs planted in rehearsals and adoption | They went with their mechanisms. Other plants trip each of their other checks. |
+| A status call that takes the long way is not refused as dear work. | No call is refused by a draw any more. |
+
+These are accepted, with a cost:
+
+- A plain list of ports may lack one that two sites had not yet read. That excused a third of the rows in two runs, also at sites that were not silent. Eleven rows were in fact missing, and were not traced.
+- `resumption` leaves a large site the three to six hosts that it now needs, where 0.8.0 needed two.
+- A guest of 0.7.0 whose host never ran 0.8.0 has no list of its disks. If its ephemeral disk is removed by hand, the agent does not notice.
+- `verification/record` takes any refusal that names a volume's passing state for true.
+
+That reader also changed four checks of `verification/record`, which had raised false alarms: for [a cut site's aggregates](../bugs/checker-misses-a-lists-silent-sites.md), [a failed boot's port](../bugs/checker-misses-a-failed-boots-port.md), [a host's record](../bugs/checker-replays-a-hosts-record.md),
+and a deleted port that a list shows as `UNKNOWN` while it names a silent site. Three new spoilers show that each excuse ends with its fault. Nobody else has read those changes.

@@ -30,6 +30,7 @@ Only the last two were built.
 | A port has moved to the site, which has yet to tell that. | The trail at its old site names a version, and a copy that has not heard so far is refused. |
 | The site answers, and refuses because its rows are in doubt. | The copy is used only if the site also fails the simplest read. |
 | A word comes late, or the region has gone back. | Words are numbered in a round, and each leader begins with all rows. A restored region uses no copy until its site has done so again. |
+| A leader dies with changes untold, or a word fails. | The next word waits for no others. It once did, and a port could then go untold for 7 s. |
 | A client looks for one port. | A read by id, and a search that finds nothing, still get 503. |
 
 A site that the region has never granted a floating address has none, so it is no longer asked for any.
