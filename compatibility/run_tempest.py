@@ -28,7 +28,7 @@ CORE = (
 NETWORK = r"^tempest\.api\.network\."
 VOLUME = r"^tempest\.api\.volume\."
 MARKS = {"success": ".", "skip": "s", "exists": ""}
-LEAST_PASSES = {EVERYTHING: 360, CORE: 120, NETWORK: 85, VOLUME: 60}
+LEAST_PASSES = {EVERYTHING: 390, CORE: 120, NETWORK: 85, VOLUME: 60}
 
 
 def configure(lab: three_sites.Lab, workspace: Path) -> None:
