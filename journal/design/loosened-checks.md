@@ -246,3 +246,7 @@ These are accepted, with a cost:
 
 That reader also changed four checks of `verification/record`, which had raised false alarms: for [a cut site's aggregates](../bugs/checker-misses-a-lists-silent-sites.md), [a failed boot's port](../bugs/checker-misses-a-failed-boots-port.md), [a host's record](../bugs/checker-replays-a-hosts-record.md),
 and a deleted port that a list shows as `UNKNOWN` while it names a silent site. Three new spoilers show that each excuse ends with its fault. Nobody else has read those changes.
+
+## An old node that returns to an upgraded site
+
+`test_sets_in_upgrade.py` started 0.8.0 on a directory that had been upgraded, [which it now refuses](../bugs/last-release-opened-newer-data.md). That node is now down while its site upgrades. No assertion changed.

@@ -1,10 +1,14 @@
 """A node that missed the upgrade cannot lead its site, and no set or room is lost through it."""
 
+import time
+
 import pytest
 
 from skerry.lab.catalog import IMAGES
+from skerry.store.formats import LEFT_BEHIND_AFTER_S
 from tests.lab.waiting import eventually
 from tests.operations import last_release
+from tests.operations.test_witnesses_in_upgrade import start_upgraded
 
 SETS, SITE, LATE = "/fleet/v1/server-sets", "site-002", "site-002/node-3"
 
@@ -25,10 +29,13 @@ def test_a_site_gets_the_set_and_the_room_though_an_old_node_returns(make_old_de
     def fits():
         return admin.get(f"/fleet/v1/sites?flavor=c1&near={SITE}").json["sites"][0]["fits"]
 
-    desk.run("restart", SITE)
+    desk.lab.kill(LATE)
+    for name, role in (("node-1", "node"), ("node-2", "node"), ("agent", "agent")):
+        desk.lab.kill(f"{SITE}/{name}")
+        start_upgraded(desk, f"{SITE}/{name}", role)
+    time.sleep(LEFT_BEHIND_AFTER_S + 2)
     when_empty = eventually(lambda: admin.get("/fleet/v1/sites?flavor=c1").status == 200 and fits())
     eventually(lambda: admin.send("PUT", reserve, room).status == 200)
-    desk.lab.kill(LATE)
     desk.lab.start(LATE)  # On the code that the lab began with.
     eventually(lambda: "counts as down" in " ".join(desk.attempt("doctor").stdout.split()))
     assert "could not take over" in desk.refusal("group", "hand-over", SITE, "--to", LATE)
