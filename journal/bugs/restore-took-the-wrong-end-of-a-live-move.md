@@ -15,5 +15,6 @@ Found by the simulator's `guests` seeds 175 and 1975, before any release had liv
 
 **A third cause,** found by seeds 4016 and 4119. If a move's source was lost or fenced after it had let go, the server ended at the target's paused copy. The check was right to object: the source may have been told to run on,
 so an unpause would have run the same memory a second time, and over a volume that had changed since. That copy now loses its power, and keeps its disk. The check is unchanged.
+A first form of that fix used an ordinary stop, which made the copy rank as one that had run. The test of a forgotten move caught it.
 
 **A second reading** found that only one of the three places that stop a copy kept the mark of one that had never run, and that a server with no guest could fall back to such a copy before its source's. They now share one function and one rank.

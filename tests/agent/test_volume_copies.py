@@ -34,8 +34,8 @@ class Holder:
         async def start():
             for task in asyncio.all_tasks() - {asyncio.current_task()}:
                 task.cancel()
-            self._volumes = Volumes(real_runtime(), self._directory, None, None, {}, None)
-            self._volumes.join(SimpleNamespace(site="s", serve=self._serve), "127.0.0.1:1", (0, 0))
+            self.volumes = Volumes(real_runtime(), self._directory, None, None, {}, None)
+            self.volumes.join(SimpleNamespace(site="s", serve=self._serve), "127.0.0.1:1", (0, 0))
 
         self._run(start())
 
@@ -45,7 +45,7 @@ class Holder:
     def obey(self, order):
         async def obey():
             reports = asyncio.Queue()
-            self._volumes.follow([order], reports.put_nowait)
+            self.volumes.follow([order], reports.put_nowait)
             return await reports.get()
 
         return self._run(obey())
@@ -116,6 +116,15 @@ def test_a_copy_that_was_cut_short_is_not_filled_up_with_zeros(holder):
     with pytest.raises(Conflict):
         holder.open(SECOND, 2)
     assert holder.file.stat().st_size == 1 << 29
+
+
+def test_an_order_that_only_the_disk_remembers_gives_no_guest_a_volume(holder):
+    attached = replace(MOVED, standby="holder", server_id="server", device="vde")
+    holder.obey(attached)
+    holder.start()
+    assert not holder.volumes.awaited(("holder", "server"))
+    holder.obey(attached)
+    assert holder.volumes.awaited(("holder", "server"))
 
 
 def test_a_lost_copy_is_never_made_again_blank(holder):

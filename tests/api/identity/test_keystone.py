@@ -146,6 +146,18 @@ def test_an_admins_application_credential_works_at_every_site_until_it_expires(c
     late.wall_skew_s = 0
 
 
+def test_nobody_is_made_a_manager_until_the_upgrade_has_ended(cloud, monkeypatch):
+    user, admin = cloud.new_tenant("managing"), cloud.admin
+    path = f"{V3}/projects/{user.project_id}/users/{user.user_id}/roles/manager"
+    with monkeypatch.context() as upgrading:
+        upgrading.setattr("skerry.directory.rules.fleet_uses", lambda *_: False)
+        admin.request("PUT", path).expect(503)
+        for named in ["manager"], ["admin", "manager"]:
+            make_credential(admin, name="m", roles=[{"name": role} for role in named]).expect(503)
+        make_credential(admin, name="with all roles").expect(201)
+    admin.request("PUT", path).expect(204)
+
+
 def test_roles_granted_at_once_from_three_sites_all_hold(cloud):
     user = cloud.new_tenant("busy", role="reader")
     path = f"{V3}/projects/{cloud.tenant.project_id}/users/{user.user_id}/roles"

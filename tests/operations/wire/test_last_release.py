@@ -23,6 +23,11 @@ _ALLOWANCES = (
     *("Share.freed", "Share.granted", "Share.overdrawn", "Share.returned", "Share.used"),
     *("Standing.overdrawn", "Statement.used", "reply compute.count_ports"),
 )
+_ROLES = (
+    *("ApplicationCredential.named_roles", "Grant.roles"),
+    *("ApplicationCredential.role", "Claims.role", "Ending.roles"),
+)
+_UNREAD = "created_at", "flavor", "image_id", "name", "site", "status", "updated_at", "user_id"
 HARMLESS_FROM_OLD = {
     # 0.8.0 always sends False there, which is what this release must read of it.
     "Cursor.knows_gate: is given sets_aside",
@@ -42,6 +47,11 @@ HARMLESS_FROM_NEW = {
     *("Act.action: MigrateLive is unknown", "Server.status: MIGRATING is unknown"),
     # No site has volumes, or a limit on them, until the upgrade has ended.
     *(f"{field}: {kind} is unknown" for field in _ALLOWANCES for kind in ("volumes", "gigabytes")),
+    # Nobody is given that role until the upgrade has ended, so no token or ending has it either.
+    *(f"{field}: manager is unknown" for field in _ROLES),
+    *(f"{field}: max_length is stricter" for field in _ROLES[:2]),
+    # Nothing sends one. It is only for reading the first fields of a whole Server.
+    *(f"Head.{field}: missing" for field in _UNREAD),
     # It is always empty.
     "News.keepsakes: raw is unknown",
     # No project is pooled until the upgrade has ended.

@@ -253,8 +253,8 @@ class Reconciler:
     ) -> None:
         """Or a confirmation, which also comes by itself, could destroy the live guest."""
         books = self._books
-        if guest and guest.is_on and guest.operation.has_never_run:
-            claims.instruct(tx, claim, guest := left_copies.stopped(guest))
+        if guest:
+            guest = _unless_outrun(tx, claim, guest)
             claim = claims.claim_on(tx, claim.host, server.id)
         if guest and claims.host_named(tx, claim.host).real_guests:
             server = self._measure_move(tx, server, claim, guest)
@@ -334,6 +334,7 @@ class Reconciler:
         """Make a server at rest show what its guest is."""
         if guest is None:
             return self._miss_guest(tx, server)
+        guest = _unless_outrun(tx, claim, guest)
         seen = rebuild.end(tx, replace(server, power=guest.power), guest.generation)
         shape = guest.shape
         if not seen.flavor.shape.disk_gb and claims.host_named(tx, claim.host).real_guests:
@@ -349,8 +350,7 @@ class Reconciler:
         if server.status != "ERROR" or is_in_doubt:
             at_rest = replace(seen, status=STATUS_AT_REST[guest.power])
             seen = at_rest if is_as_recorded else in_error(tx, seen, CHANGED)
-        is_barred = guest.operation.has_never_run or addresses.as_found(seen, guest) != seen
-        if guest.is_on and is_barred:
+        if guest.is_on and addresses.as_found(seen, guest) != seen:
             seen = power.start(tx, seen, "stop")
         if seen != server:
             engine.save(tx, self._books, seen)
@@ -451,6 +451,13 @@ def _is_the_server(
     if server.move:
         return all(each.generation < guest.generation for each in own)
     return all(_rank(each) < _rank(guest) for each in own)
+
+
+def _unless_outrun(tx: Transaction, claim: Claim, guest: Guest) -> Guest:
+    """A live migration's copy that was never told to run loses its power, and keeps its rank."""
+    if guest.is_on and guest.operation.has_never_run:
+        claims.instruct(tx, claim, guest := left_copies.stopped(guest))
+    return guest
 
 
 def _rank(guest: Guest) -> tuple[bool, int]:

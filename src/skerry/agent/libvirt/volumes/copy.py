@@ -13,8 +13,9 @@ import os
 import socket
 from contextlib import suppress
 from pathlib import Path
+from typing import Annotated
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from skerry.agent.libvirt.daemon import in_thread
 from skerry.agent.libvirt.volumes.storage_daemon import StorageDaemon
@@ -37,11 +38,11 @@ class Opening(Struct, frozen=True):
 
 
 class Ticket(Struct, frozen=True):
-    port: int
-    key: str
+    port: Annotated[int, Meta(gt=0, lt=1 << 16)]
+    key: Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
     # Its last session was not closed, so it may have a write that another copy lacks.
     was_marked: bool
-    stamp: int
+    stamp: Annotated[int, Meta(ge=0, lt=1 << 62)]
     # It has been written since its agent started, so it is not an old copy that was put back.
     is_fresh: bool
 

@@ -1,7 +1,7 @@
 """Makes one host's part in one volume match its latest order, step after step.
 
-An order is stored before it is acted on, and is followed with or without the site. That is safe
-with an old one, as each copy checks the turn.
+An order is stored before it is acted on. After a restart it only says whom the copy may serve,
+until the site has given one again, since the disk may be an old one.
 """
 
 import asyncio
@@ -69,7 +69,7 @@ class Volume:
         self.front = Front(directory, socket, lambda *call: machine.ask(self, *call))
         # What is stored, and the latest order of no lower turn.
         self.state, self.order = state, state.order
-        self.has_news = asyncio.Event()
+        self.has_news, self.is_ordered = asyncio.Event(), False
         self._is_stored, self._reported = (directory / STATE).exists(), VolumeReport("", "", 0)
         self._tasks: dict[str, tuple[object, asyncio.Task[str | None]]] = {}
         self._plugged: VolumeDisk | None = None
@@ -84,7 +84,7 @@ class Volume:
             return self._machine.report(replace(late, later_turn=self.order.turn))
         # No order, however a site came by it, may blank a volume that has had its data.
         self.order = replace(order, is_new=order.is_new and self.order.is_new)
-        self._reported = VolumeReport("", "", 0)
+        self._reported, self.is_ordered = VolumeReport("", "", 0), True
         self.has_news.set()
 
     @property
@@ -116,6 +116,8 @@ class Volume:
     async def run(self) -> None:
         """It returns once the volume is erased."""
         await self.blank.kill()
+        while not self.is_ordered:
+            await self.has_news.wait()
         while True:
             self.has_news.clear()
             order, pause_s = self.order, LOOK_EVERY_S

@@ -109,7 +109,7 @@ class Volumes:
     # For guests.
 
     def _of(self, key: Key) -> list[Volume]:
-        found = (each for each in self._volumes.values() if each.order.server_id == key[1])
+        found = (v for v in self._volumes.values() if v.is_ordered and v.order.server_id == key[1])
         here = (v for v in found if key[0] == v.order.host in (v.order.front, v.order.standby))
         return sorted(here, key=lambda volume: volume.order.device)
 
