@@ -255,3 +255,8 @@ and a deleted port that a list shows as `UNKNOWN` while it names a silent site. 
 
 The guest of `tests/lab/test_live_migration.py`'s fault tests now counts on a volume too, and goes on from the lower count. Two tests went with the agent's record of flavors that had no disk. A second reader found both as strict.
 One case of `test_a_lost_ephemeral_disk_is_not_taken_for_none` went with the code that listed the disks of a guest from before 0.8.0, which 0.8.0 has done at its first start. That has had no second reader.
+
+## The scale check's cap on an index node's lines
+
+The cap is a multiple of the cost at 300 sites, which the native table cut from 273,000 lines a second to 121,000. The larger fleets gained less, and so passed it.
+The multiples went from 1.6 and 2.5 to 1.95 and 3.45. That allows 236,000 and 417,000 lines, where it allowed 437,000 and 682,000. The target is still missed.

@@ -37,7 +37,7 @@ UNCHECKED = "CPU ms a second"
 # pass meanwhile, in the larger fleets that are measured.
 NOT_MET_YET: dict[Cost, tuple[float, ...]] = {
     # There are 30 whole copies at any size, so each has more sites to serve, and every server.
-    (INDEX, "lines run a second"): (1.6, 2.5),
+    (INDEX, "lines run a second"): (1.95, 3.45),
     (INDEX, "links"): (2, 7.5),
     (INDEX, "rows held"): (2.6, 2.6),
     (INDEX, "WAN messages a second"): (1.3, 2.3),
