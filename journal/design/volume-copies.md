@@ -4,6 +4,7 @@
 [The internal page](../../docs/internals/volumes.md#on-a-real-host) has the rules.
 
 **Result.** A real guest that boots from a volume lost no synced write and saw no error, with each daemon killed or frozen, both agents killed, its host killed, and its front killed at four stages of a live migration (`tests/lab/test_real_volumes.py`).
+In six runs of four minutes, 319 random kills, freezes, moves and extensions lost none either.
 
 | Measure | Measured | Limit |
 |---|---|---|
@@ -15,6 +16,9 @@
 The first two are from `benchmarks/volume_writes.py`, which writes at the guest's socket, and the others from `benchmarks/live_migration.py`. Both hosts shared three cores of a busy machine, with no network between them.
 The guests were emulated, so [they were stopped while their memory crossed](../bugs/emulated-guest-lost-memory.md). Before that rule, the pause with a volume was 149 to 195 ms in 8 moves of 12, against about 160 with none.
 The front's handover takes about 100 ms, and begins with the guest's own.
+
+Those figures are from before the stamps. A later run had them, while a whole CI run shared the cores and the disk. A synced write took 6.50, 5.06, 3.81 and 4.75 ms, beside a bare file's 3.22, 3.24, 2.79 and 2.39.
+Large writes went at 108 to 127 MB/s, beside 267 to 310. Ten pauses of 12 took 848 to 1,065 ms, and two about 1,550, which was not traced.
 
 ## Choices
 
