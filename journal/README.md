@@ -221,6 +221,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [What a site's snapshot keeps of ended servers](design/snapshot-growth.md)
 - [Shortening a cold node's paths](design/cold-paths.md)
 - [A busy process keeps its heap on huge pages](design/huge-pages.md)
+- [What 0.9.0 costs, beside 0.8.0](design/cost-of-0.9.0.md)
 - [What a site's store costs, and how it compares with etcd](design/store-wake-ups.md)
 - [Rendering a server](design/rendering.md)
 - [What every call costs](design/calls.md)

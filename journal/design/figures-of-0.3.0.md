@@ -88,7 +88,7 @@ At `4d52bb5` or `9c237d8`, unless a commit is named. The scripts are in `benchma
 | One tenant floods a site | others within 2x | 1.2x, 1.2x and 1.5x of 3 ms on a new site; 2.7x, 5.2x and 1.9x just after the load of 2,000 launches/s | `pressure.py flood`, One | missed in two runs of six |
 | Twice a site's capacity | goodput over 80%, quick 429 | 97-100%; a 429's p99 is 86-92 | `pressure.py overload --rates 4000 5000 9000 --seconds 5`, One, three runs | met; not always [further past it](#one-site-on-slower-machines) |
 | 1,000 sites | cost a site within 25% | held for two minutes with no wrong answer, at 21% more CPU a site than 300. Launch p99 344; memory, links and WAN bytes grow by more | `bench` at `54376d4` on 64 machines like Twenty's, one run | met for CPU |
-| The store beside etcd | half the CPU and write p99 | [under a quarter of the CPU, but 0.55-0.62 of the p99](../../docs/internals/store.md#figures), against etcd 3.4 | `experiments/etcd`, One, three runs | p99 missed |
+| The store beside etcd | half the CPU and write p99 | [under a quarter of the CPU, but 0.55-0.62 of the p99](earlier-figures.md#the-store-beside-etcd), against etcd 3.4 | `experiments/etcd`, One, three runs | p99 missed |
 | Memory and disk under churn | level in an hour | Files level at about 295 MB from minute 41, when the audit trail reaches its cap. A site's node grew from 107 to 117 MB over 3.6 million launches, 3 MB of it in the last 20 minutes. No answer was wrong, but 2,649 calls got 429 and the launch p99 was 79 | `churn.py --minutes 60 --load 50` at `752b320`, three sites on One beside other heavy work, one run | met for disk; memory still creeps |
 | Starting 300 sites on one machine | 2 minutes | 23 s | `lab up`, with its data in memory, One | met |
 

@@ -35,3 +35,8 @@ Two labs of one build differ by a few percent, so the two runs do not show that 
 - A quiet process stays as it is, so a lab of thousands of idle hubs takes no more memory. No process moves while under a quarter of its machine's memory is available.
 - It needs Linux 6.1. On an older kernel the request fails, and nothing changes.
 - The interpreter's own machine code stays on small pages. Moving it would hide it from profilers.
+
+## Against the commit before
+
+Thirty sites ran `skerry bench` on an AMD EPYC machine of 32 cores, three runs each in turn. Site nodes took 4.98, 5.17 and 5.09 cores before, and 4.74, 4.85 and 5.19 after.
+In the run with 5.19 the load itself also took 8% more.

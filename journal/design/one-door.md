@@ -3,6 +3,8 @@
 **Decision.** New work waits in one queue, with a lane for each project and kind of call (`runtime/door.py`). Only a lane that exceeds its share is refused, and its commonest requests are refused before they are parsed.
 That replaces the refused share, the window and the rules for a standing queue. Turns, markers and [pacing](charges.md) stay, as the conditions on which a lane is served.
 
+*[A later entry](cost-of-0.9.0.md) has today's figures, and the rules that changed since.*
+
 **Result.** A site at five times its capacity no longer collapses, and recovers at once. But on the bench it kept 36 to 52% of its launches, against a target of 80.
 A starved fleet, a leader's death at a full site and a storm of cold clients are no better than in 0.8.0, and some of their figures are worse.
 
