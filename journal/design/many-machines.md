@@ -67,6 +67,7 @@ The last run of 1,000 sites grew by about 105 MB a node. With 50,000 projects we
 
 ## What is left
 
+- A process of the load that runs late opens more connections, whose handshakes make it later. It now connects ahead to small sites too, which has run only on a tiny lab. Nothing yet bounds its handshakes.
 - This has run on separate machines with 1,000 sites, but no whole fleet of 5,000 sites has been started.
 - The giant's and the family's hot sites are not placed.
 - A lost region loses its nodes, and its sites stay up. The faults are judged only by the bench's checks, which are fewer than those of `verification/peak`.

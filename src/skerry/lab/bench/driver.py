@@ -120,7 +120,7 @@ class Driver:
             )
 
         await for_each_over(least_s, base, launch, self._lanes)
-        await self._fleet.connect(range(self._workload.site_count))
+        await self._fleet.connect()
         gc.collect()
         gc.freeze()
 

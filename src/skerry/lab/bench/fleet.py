@@ -85,11 +85,18 @@ class Fleet:
         for endpoint in (endpoints := self.endpoints[site]):
             await endpoint.open_ahead(min(calls, math.ceil(1.3 * calls / len(endpoints))))
 
-    async def connect(self, sites: Iterable[int]) -> None:
+    async def connect(self) -> None:
         """Or a load would begin with more handshakes than its process can make."""
-        endpoints = (e for site in sites if site not in self._usual for e in self.endpoints[site])
+
+        async def connect_to(site: int) -> None:
+            endpoints, usual = self.endpoints[site], self._usual.get(site)
+            if usual is not None:
+                return await endpoints[int(usual * len(endpoints))].open_ahead(1)
+            for endpoint in endpoints:
+                await endpoint.open_ahead(KEPT_OPEN)
+
         if self.cluster.get("cacert"):
-            await for_each(endpoints, lambda endpoint: endpoint.open_ahead(KEPT_OPEN), 16)
+            await for_each(range(len(self.sites)), connect_to, 16)
 
     async def insist(
         self, site: int, method: str, path: str, token: str, body: Any, wanted: Container[int]
