@@ -165,3 +165,8 @@ told clients that it reached no majority. A candidate that awaits its witnesses 
 In `volumes` 359, a host was cut off and restarted. Two hellos of its dead agent reached the leader after the new agent's, and two were taken as proof that the older one was alive.
 The live agent then gave up its directory's identity, and the host stayed refused until an operator accepted its disk. The older agent must now repeat a number from its refusal.
 The test is `test_a_dead_agents_late_hellos_do_not_make_its_successor_a_copy`.
+
+## A log's raised header was only in the page cache
+
+In `store` 428, the write that gave a log's header 0.9.0's format failed its sync, and the next process read the header from the cache and trusted it. A power cut would have lost no entry, but would have let 0.8.0 open the log.
+A starting replica now writes that header again, [as it does its last frame](failed-syncs.md). The test is `test_a_header_whose_new_format_failed_to_sync_is_saved_by_the_next_process`.

@@ -139,8 +139,11 @@ class ReplicaFiles:
     async def _shut_out_older_releases(self, file: _LogFile | None) -> None:
         """Before the write that tells of the group's new format. A header lies in one sector."""
         if file and file.group_format < self._group_format >= FORMAT:
-            await self._disk.write_synced(file.name, 0, file.writer.header(MAGIC, FORMAT))
-            file.group_format = FORMAT
+            await self._state_format(file)
+
+    async def _state_format(self, file: _LogFile) -> None:
+        await self._disk.write_synced(file.name, 0, file.writer.header(MAGIC, FORMAT))
+        file.group_format = FORMAT
 
     def begin_append(self, write: Write) -> asyncio.Future[None]:
         file = self._prepared if write.base else self._current
@@ -178,6 +181,9 @@ class ReplicaFiles:
     async def _rewrite_loaded_frame(self) -> None:
         if self._loaded_frame:
             await self._disk.write_synced(*self._loaded_frame)
+            # A header is also rewritten in place, so it too may be in the page cache alone.
+            if (file := self._current) and file.group_format >= FORMAT:
+                await self._state_format(file)
             self._loaded_frame = None
 
     def _measure(self, piece: bytes) -> bytes:
