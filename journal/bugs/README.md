@@ -419,6 +419,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [An inventory hid a step that was still under way](inventory-hid-an-unfinished-step.md)
 - [An inventory lost rows, or gave a host other sizes, with exit code 0](inventory-misreads.md)
 - [An inventory's 931.513 GB became 931513 GB](decimal-size-read-as-thousands.md)
+- [An old copy of a volume replaced the newer one](old-copy-of-a-volume.md)
 - [An old operator's directory could found a group twice](group-founded-twice.md)
 - [An outdated limit passed for a current one](old-limit-passed-for-current.md)
 - [An upgraded site heard no region of 0.8.0](upgraded-site-heard-no-old-region.md)

@@ -2,6 +2,7 @@
 
 **Result.** The check of [replays, the gate and votes](#replays-the-gate-at-the-trustees-and-votes) found a loss, a false 404, ended access at a healed site, and four lesser faults.
 The check of [hubs, pulled ports, the door and WireGuard](#hubs-pulled-ports-the-door-and-wireguard) found three losses and an exceeded quota at hubs of one, all now fixed.
+The check of [volumes and live migration](#volumes-and-live-migration) found four losses and three wrong answers. All are fixed, but for one narrow case of an old disk.
 In the earlier runs, none lost an acknowledged write, made a twin, passed a quota, gave a false 403, lacked an audit entry, understated an age, or honoured ended access for 5 s at a connected site.
 Those runs found two faults of service, both now fixed, and one that is open. One run failed for a known bug of the checker. A model that wrote none of the checked code ran them.
 
@@ -232,3 +233,56 @@ All held.
 | Launches with ports | 36 raced with two scattered ports each for whole hosts, also in groups. All ran. |
 | Filters | Of 11 properties named like parameters, the two that are Skerry's own were refused. `fields` and the others that are not Glance's filtered. |
 | 23 scripts of earlier faults of ports and lists | 22 held, and one needs 0.6.0 beside this release. |
+
+## Volumes and live migration
+
+A model that wrote none of these ran emulated guests on real hosts, on six crowded cores. So it judged answers, and no times. Its clients are not in the repository.
+It found four ways to lose data or a running guest, and three wrong answers. Each was seen at `28145d87`, but the last at `d658d11e`, and each fix was tried again on real processes.
+
+| Found | Result |
+|---|---|
+| A host came back with an old disk, and its copy replaced the newer one. | Fixed, but for [a copy from after the last stamp](../bugs/old-copy-of-a-volume.md), which is **open** |
+| Both of a volume's hosts were fenced, and a detach dropped one copy on a guess. If only that host returned, its data could not be used. | Fixed in `c8455c2d` |
+| An extension during a live migration aborted the guest's QEMU. | Fixed in `fbfd5acf`, and then tried at ten moments of a move |
+| A copy whose file was cut short was filled up with zeros, which the guest read. | Fixed in `88fba6f7` |
+| A guest that was suspended during an extension kept the old size. | Fixed in `fbfd5acf` |
+| A refused attachment or launch tied a volume with no zone to that site for good, even to a hub that could never hold it. | Fixed in `aa08e71c`. The volume still shows that site as its zone. |
+| An accepted old disk revived a deleted volume's order, and its guest never started. | Fixed in `cc41f10a`. The file stays, and no command names it. |
+
+### Random faults
+
+A guest on three hosts wrote numbered blocks, and a client recorded each that was synced. Each round began a live migration, a migration, an extension, a detach, a host's disabling or nothing, and brought one or two faults.
+Those killed or froze a host, an agent, a storage daemon or the site's leader, or killed all its nodes. A fault's host was drawn at random, so some met no part of the volume.
+After each round, every current copy had to have every recorded block, and the guest had to run on its host alone.
+
+| Commit | Seed | Rounds | Faults | Also | Verdict |
+|---|---|---|---|---|---|
+| `cfa3d49e` | 7402 | 40 | 52 | | Held |
+| `aa08e71c` | 8303 | 58 | 84 | | Held |
+| `d658d11e` | 9204 | 79 | 108 | Only live migrations. QEMUs and libvirt failed too, and extensions came in between. | Held |
+| `cc41f10a` | 10305 | 40 | 50 | The same faults, with every step | Held |
+
+The last two also asked each host in turn whether the guest ran, some 30,000 times. One pass found it on two hosts, which a handover between the questions would cause, and asking again did not.
+An earlier run, with seed 6601, reported lost blocks by the client's fault: after a detach, it wrote to a plain file in `/dev`.
+
+### What else held
+
+| Promise | Run |
+|---|---|
+| An old front is shut out | A guest went on writing while its agent was frozen, and its host fenced and evacuated. No current copy took those writes. |
+| A rebuilt copy is whole | Ten rebuilds of 500 MB or more under three random writers gave equal files. So did five faults during or just after the writing of an image. |
+| An empty disk erases nothing | An emptied data directory, a missing file, and an emptied host that returned before the other |
+| A restore keeps volumes | All nodes' disks were erased during a live migration, and at hubs of one and two. |
+| Hubs | A hub of two lost each server in turn, one during a cut, and then all power. A hub of one lost power. |
+| Other steps | A volume followed a resize, a migration, both reverts, a rebuild, a snapshot and a delete in a move. A guest moved live with 16, and survived its target's death before the handover. |
+| Tenants are apart | Another project got 404 or 400 for each call, also one that took a deleted project's name. |
+| The quota | 14 clients raced at seven sites for 18 rounds, half of them with cuts and killed leaders (seeds 7001 and 8702). No round ended over its limit or lost a volume, and each limit could then be filled again. |
+| An upgrade | A guest that 0.8.0 had booted took a volume after `skerry restart`, and moved live twice. The fleet had no other load. |
+
+### Lesser faults, and what was not tried
+
+- Once, at `cfa3d49e`, a guest's write waited over 40 s after its other copy's host died. It was not traced, and did not come again in over 50 tries at `aa08e71c`.
+- After a long wait for a volume, a guest stayed paused for 10 to 20 s more, probably as QEMU calls again ever more slowly. A live migration in that time failed, and left it where it was.
+- A suspension while a guest's writes wait sets ERROR, and the guest later runs on.
+- A reading of the hosts' code found no way from a tenant's text to QEMU, libvirt or a storage daemon. A peer's port, key and stamp had no bounds, and now have. A guest's QEMU can write its own copies' headers.
+- Nothing cut a disk's power, filled a disk, used KVM, or cut the network between two hosts of a site.

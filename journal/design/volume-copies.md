@@ -54,7 +54,7 @@ An extension during a live migration killed the guest, as QEMU aborts if a disk 
 
 - A rebuild copies all of a volume's data, also after an unclean end that left only a few writes in doubt. The volume has one current copy meanwhile.
 - One thread of the front encrypts each write once for each copy, which bounds a volume's rate.
-- An old disk goes unseen if it has the only current copy, or is under a second old and both hosts have restarted.
+- An old disk [goes unseen](../bugs/old-copy-of-a-volume.md) if it has the only current copy, or is from after the last stamp and both hosts have restarted.
 - A copy that an accepted old disk brings back, and that the site no longer knows, is given to no guest. It keeps its room, and no command names it.
 - Stamps have connections of their own. If only the data's connection hangs, writes wait until TCP gives it up.
 - An idle volume that is attached costs each copy one synced write a second.

@@ -6,6 +6,7 @@ import signal
 import subprocess
 import time
 from contextlib import ExitStack, suppress
+from itertools import pairwise
 
 import pytest
 
@@ -35,6 +36,10 @@ while usleep 200000; do
     echo "$n: $((size / 2097152)) GB with '$word'."
 done &
 """
+
+
+class LostWrite(Exception):
+    pass
 
 
 class WithVolume(Hosts):
@@ -205,3 +210,20 @@ def test_a_live_migration_takes_it_along_whenever_its_front_dies(make, tmp_path)
     assert len(strike_at_each_stage(guest, strike)) == 1
     guest.mends()
     assert guest.copies_are_alike()
+
+
+@pytest.mark.xfail(strict=True, raises=LostWrite, reason="journal/bugs/old-copy-of-a-volume.md")
+def test_a_copy_from_since_the_last_stamp_does_not_replace_a_newer_one(make, tmp_path):
+    guest = make(Rooted, tmp_path)
+    own, other = guest.host_of(guest.id), guest.other_host()
+    guest.lab.kill(AGENTS[own])  # So that no more stamps are written.
+    files = guest.kept_on(own) / "data.raw", tmp_path / "old.raw"
+    guest.goes_on()
+    subprocess.run(["cp", "--sparse=always", *files], check=True)
+    guest.goes_on()
+    guest.lab.kill(own, other)
+    subprocess.run(["cp", "--sparse=always", *files[::-1]], check=True)
+    guest.lab.start(own, other)
+    eventually(lambda: guest.boots() == 2)
+    if any(int(later[2]) <= int(earlier[2]) for earlier, later in pairwise(guest.answers())):
+        raise LostWrite
