@@ -245,7 +245,7 @@ It found four ways to lose data or a running guest, and three wrong answers. Eac
 | Both of a volume's hosts were fenced, and a detach dropped one copy on a guess. If only that host returned, its data could not be used. | Fixed in `c8455c2d` |
 | An extension during a live migration aborted the guest's QEMU. | Fixed in `fbfd5acf`, and then tried at ten moments of a move |
 | A copy whose file was cut short was filled up with zeros, which the guest read. | Fixed in `88fba6f7` |
-| A guest that was suspended during an extension kept the old size. | Fixed in `fbfd5acf` |
+| A guest that was suspended during an extension kept the old size. | Fixed in `88fba6f7` |
 | A refused attachment or launch tied a volume with no zone to that site for good, even to a hub that could never hold it. | Fixed in `aa08e71c`. The volume still shows that site as its zone. |
 | An accepted old disk revived a deleted volume's order, and its guest never started. | Fixed in `cc41f10a`. The file stays, and no command names it. |
 
