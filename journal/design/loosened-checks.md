@@ -232,6 +232,7 @@ A model that wrote none of those changes read the three entries above, every tes
 | The deleted test of a keeper too old to read its copy back | 0.8.0 serves that call, and nothing older may run beside this release. |
 | `test_filters.py` no longer compares `plans_at`. | That is a revision, which a restore changes. `test_restored_host_filters.py` tests its use. |
 | Three tests counted the rows that a poll decoded. | It decodes none. Two keep their counts of listed rows, and `test_rows.py` compares a shelf with a sorted list. No test bounds the rows that a poll passes over. |
+| The poll that goes by stamps alone is planted in another function. | It is still caught, but first by seed 254, where an earlier commit took 50. |
 | A forged push is sent by the test itself. | All three must still be counted as dropped. |
 | The doubled backlog, the old agent's guest, and the six named witnesses | Each restores its test's premise. |
 | The model of notices, the split index's excuses, and the bugs planted in rehearsals and adoption | They went with their mechanisms. Other plants trip each of their other checks. |
@@ -245,7 +246,7 @@ These are accepted, with a cost:
 - `verification/record` takes any refusal that names a volume's passing state for true.
 
 That reader also changed four checks of `verification/record`, which had raised false alarms: for [a cut site's aggregates](../bugs/checker-misses-a-lists-silent-sites.md), [a failed boot's port](../bugs/checker-misses-a-failed-boots-port.md), [a host's record](../bugs/checker-replays-a-hosts-record.md),
-and a deleted port that a list shows as `UNKNOWN` while it names a silent site. Three new spoilers show that each excuse ends with its fault. Nobody else has read those changes.
+and a deleted port that a list shows as `UNKNOWN` while it names a silent site. Three new spoilers show that each excuse ends with its fault. The last also raised three alarms in `index` seed 5774, whose runner had judged it a gap in the check. That record now holds. Nobody else has read the four changes.
 
 ## An old node that returns to an upgraded site
 
@@ -254,9 +255,9 @@ and a deleted port that a list shows as `UNKNOWN` while it names a silent site. 
 ## Guests that move with a volume
 
 The guest of `tests/lab/test_live_migration.py`'s fault tests now counts on a volume too, and goes on from the lower count. Two tests went with the agent's record of flavors that had no disk. A second reader found both as strict.
-One case of `test_a_lost_ephemeral_disk_is_not_taken_for_none` went with the code that listed the disks of a guest from before 0.8.0, which 0.8.0 has done at its first start. That has had no second reader.
+One case of `test_a_lost_ephemeral_disk_is_not_taken_for_none` went with the code that listed the disks of a guest from before 0.8.0, which 0.8.0 has done at its first start. The sixth reading accepted that.
 
 ## The scale check's cap on an index node's lines
 
 The cap is a multiple of the cost at 300 sites, which the native table cut from 273,000 lines a second to 121,000. The larger fleets gained less, and so passed it.
-The multiples went from 1.6 and 2.5 to 1.95 and 3.45. That allows 236,000 and 417,000 lines, where it allowed 437,000 and 682,000. The target is still missed.
+The multiples went from 1.6 and 2.5 to 1.95 and 3.45. That allows 236,000 and 417,000 lines, where it allowed 437,000 and 682,000. The target is still missed. A second reader found the new cap stricter.
