@@ -1,4 +1,4 @@
-"""Draws the plots of journal/design/figures-of-0.3.0.md from the figures in benchmarks/results.
+"""Draws the plots of the manual and the journal from the figures in benchmarks/results.
 
 pip install matplotlib && python benchmarks/plots.py
 """
@@ -10,6 +10,7 @@ import matplotlib.pyplot as plt
 from matplotlib.ticker import NullFormatter, ScalarFormatter
 
 HERE = Path(__file__).parent
+DOCS = HERE.parent / "docs"
 JOURNAL = HERE.parent / "journal" / "design"
 TARGET_MS = 50
 
@@ -44,7 +45,26 @@ def cost_by_size():
     return figure
 
 
+def tail_and_goodput():
+    figure, (tail, good) = plt.subplots(1, 2, figsize=(9, 3.2), layout="constrained")
+    sizes = columns("p99-by-size")
+    tail.plot(sizes["sites"], sizes["p99_ms"], "o", label="one run; the last is unverified")
+    tail.plot(sizes["sites"], sizes["target_ms"], ":", color="grey", label="target")
+    tail.set(xlabel="sites", ylabel="launch p99, ms", xscale="log", ylim=(0, 1200))
+    tail.set_xticks(sizes["sites"], [f"{count:,.0f}" for count in sizes["sites"]])
+    tail.xaxis.set_minor_formatter(NullFormatter())
+    tail.legend(loc="upper left")
+    runs = columns("goodput")
+    sent = [500 * times for times in runs["load"]]
+    good.plot(sent, runs["now"], "o", label="0.9.0")
+    good.plot(sent, runs["before"], "x", label="0.8.0")
+    good.set(xlabel="launches sent to one site, a second", ylabel="good launches a second")
+    good.legend(loc="upper left")
+    return figure
+
+
 if __name__ == "__main__":
+    tail_and_goodput().savefig(DOCS / "performance.png")
     load, _ = latencies("latency-by-load", "load", "times the peak", "30 sites", "o")
     load.savefig(JOURNAL / "latency-by-load.png")
     failures, timeline = latencies("failures", "second", "seconds", "300 sites at peak", "")

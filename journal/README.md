@@ -259,6 +259,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [The figures of 0.5.0, beside 0.4.0's](design/figures-of-0.5.0.md)
 - [What the fixes of 0.6.0 cost](design/figures-of-0.6.0.md)
 - [What 0.7.0 gained and cost](design/figures-of-0.7.0.md)
+- [The manual's figures up to 0.8.0](design/figures-of-0.8.0.md)
 - [Checking 0.8.0 from outside](design/check-of-0.8.0.md)
 - [Checking 0.9.0 from outside](design/check-of-0.9.0.md)
 

@@ -8,6 +8,6 @@
 
 **Fix.** The first rule is deleted. Only lateness beyond 0.1 s now counts towards the second. [The design entry](../design/refuse-only-for-a-queue.md) has the tries.
 
-**Cost.** [A starved fleet serves much less](../../docs/performance.md#too-few-cores).
+**Cost.** [A starved fleet serves much less](../design/figures-of-0.8.0.md#too-few-cores).
 
 **Tests.** `tests/overload/test_short_of_cpu.py`, on 13 seeds. Its tests of the deleted rule were replaced by tests that such calls are served.

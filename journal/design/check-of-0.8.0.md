@@ -97,4 +97,4 @@ On a late build of 0.8.0, `verification/one_machine` ran three times with seed 7
 **But each run failed, with 385, 7,025 and 1,034 violations** of the promises of service and time, and 5,862, 32,130 and 5,287 answers of 429 in all. Seeds 760080400 and 731552901 got no verdict, as a timeout of 470 s ended them.
 [The journal](idle-cores-of-a-large-lab.md) sorts the calls. Runs of earlier builds had [605 to 311,220 violations](refuse-only-for-a-queue.md), the worst while their host took their cores away.
 
-At 300 sites and the whole peak, three runs of 0.7.0 with faults and power losses lost nothing, and showed no wrong answer. [Each broke the promises of service and time](../../docs/performance.md#the-whole-peak), the last in 0.25% of its calls.
+At 300 sites and the whole peak, three runs of 0.7.0 with faults and power losses lost nothing, and showed no wrong answer. [Each broke the promises of service and time](figures-of-0.8.0.md#the-whole-peak), the last in 0.25% of its calls.

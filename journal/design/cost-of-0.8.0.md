@@ -2,7 +2,7 @@
 
 **Decision.** The fixes stay, though a launch's median is 0.7 to 1.3 ms longer than in 0.7.0. Status calls and pages of 100 show no cost.
 
-Each comparison ran [the main job](../../docs/performance.md#the-main-job) three times on each commit, in turn, on a machine that ran nothing else. No answer was wrong. No fix was timed by itself.
+Each comparison ran [the main job](figures-of-0.8.0.md#the-main-job) three times on each commit, in turn, on a machine that ran nothing else. No answer was wrong. No fix was timed by itself.
 The manual has the last comparison, of `d5d53299`. These are the earlier ones, in milliseconds, with the median and then the range.
 
 | At 30 sites | 0.7.0, seed 913381 | `e4cb952f` | 0.7.0, seed 927113 | `527a3e12` |

@@ -5,7 +5,7 @@
 **Decision.** Past 500 sites, the index is split into three parts by a hash of the project. Each part is a whole listing system, with its own regions, collectors, peers and notices.
 
 **Result.** With a million servers, an index node's rows, work, messages and bytes are within their targets at 1,000 and 5,000 sites. Region nodes' links were over their target, and the split
-adds to them. [The manual](../../docs/performance.md#a-larger-fleet) has today's figures.
+adds to them. [The manual](figures-of-0.8.0.md#a-larger-fleet) has today's figures.
 
 ## The problem
 

@@ -7,7 +7,7 @@ site copies the plans of the projects that it serves. Ports and floating address
 use a bridge and a VXLAN link for each network, and a namespace for each router. A network has one site.
 
 **Result.** OpenTofu applies a cluster with a network, router, group, ports and a floating address. A launch with a group and a network makes no WAN round trip, which
-`tests/waits` checks. [Performance](../../docs/performance.md#the-network-api) has the times. Routing between a network's sites is not built.
+`tests/waits` checks. [Performance](figures-of-0.8.0.md#the-network-api) has the times. Routing between a network's sites is not built.
 
 ## The problem
 
