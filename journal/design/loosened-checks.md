@@ -261,3 +261,8 @@ One case of `test_a_lost_ephemeral_disk_is_not_taken_for_none` went with the cod
 
 The cap is a multiple of the cost at 300 sites, which the native table cut from 273,000 lines a second to 121,000. The larger fleets gained less, and so passed it.
 The multiples went from 1.6 and 2.5 to 1.95 and 3.45. That allows 236,000 and 417,000 lines, where it allowed 437,000 and 682,000. The target is still missed. A second reader found the new cap stricter.
+
+## A last reading
+
+Another reader went through those four changes to `verification/record`, the rewritten `test_sets_in_upgrade.py`, and the bench's `test_usage.py`, which now reads CPU through `machines`. Each excuse needs its own fault, and no assertion or bound changed.
+`test_sessions.py`'s agent now greets with today's format, as a site refuses an older agent on a host that has run this release. No assertion changed there either.
