@@ -7,7 +7,8 @@ from simulation.world.cores import Meter
 from skerry.listing import rows
 from skerry.listing.copies.index import Index
 from skerry.listing.copies.shelf import NO_SITE
-from skerry.listing.copies.site_copy import Update
+from skerry.listing.copies.site_copy import Mark, SiteCopy, Update
+from skerry.listing.indexing.lateness import Lateness, State
 from skerry.listing.indexing.region import RegionListing
 from skerry.listing.polling.polls import Debt, Poll
 from skerry.native import take_rows
@@ -81,3 +82,14 @@ def test_polls_in_any_order_list_what_has_arrived_since_their_times(make_server)
     counts = [count_news(index, now, Debt(since, {})) for since in (95, 60, 90, 40, 10)]
     assert counts == [50, 400, 100, 600, 900]
     assert count_news(index, now, Debt(2**64 // 1000, {})) == 0
+
+
+def test_a_node_is_not_behind_a_moment_after_it_has_caught_up():
+    clock = SimpleNamespace(monotonic=lambda: 100.0)
+    lateness = Lateness(index := Index(clock), clock, SimpleNamespace(member=lambda _: None))
+    lateness.live_sites, lateness.served_sites = {1: "site-001"}, {1}
+    index.hold(copy := SiteCopy(1), 94.0)
+    lateness.note_offer((1, b""), Mark(5, 99.9), "peer")
+    assert lateness.state(None, "site-002") is State.BEHIND
+    index.hold(copy, 99.9)
+    assert lateness.state(None, "site-002") is State.LEVEL

@@ -17,7 +17,6 @@ a third node is no better off, and that peer sends other sites' endpoints to the
 """
 
 import math
-from collections.abc import Iterable
 from dataclasses import dataclass, field
 from enum import IntEnum, auto
 from typing import NamedTuple
@@ -42,7 +41,6 @@ AFTER_A_CUT_S = 7.0
 STALLED_S = 2 * SILENT_S
 # At a heal every peer offers every site. Only the newest few offers count.
 MAX_OFFERS = 3
-BEHIND_FOR_S = 0.1
 
 
 class State(IntEnum):
@@ -99,8 +97,8 @@ class Lateness:
         # When the last silence of each length ended.
         self._back_at = dict.fromkeys((SILENT_S, BOUND_S), -math.inf)
         self._offers: dict[Key, _Offers] = {}
-        # What the offers of whole sites last showed, and until when that is taken to hold.
-        self._behind = State.LEVEL, -math.inf
+        # The site that it was furthest behind with, and until when no other need be looked at.
+        self._worst_offer: tuple[Key, float] = (0, EVERY_PROJECT), -math.inf
         # By a site's name, when it was last past the bound here.
         self._apart_at: dict[str, float] = {}
         # When each peer last subscribed, and whether it lacked this node's own site.
@@ -298,26 +296,25 @@ class Lateness:
         return State.LEVEL if is_sure else State.UNCOMPARED
 
     def _state_by_offers(self, project: bytes | None) -> State:
-        """A node that is catching up has thousands, so it goes on saying so for a moment."""
+        """A node that is catching up has thousands, so for a moment it looks only at the worst."""
         if not self._offers:
             return State.LEVEL
-        now, index, (state, until) = self._now(), self._index, self._behind
-        if now >= until:
+        now, index, (worst, until) = self._now(), self._index, self._worst_offer
+        if now >= until or (state := self._state_by(worst)) is State.LEVEL:
             old = (*index.older_than(now - DOUBTED_S), *self.unheld())
-            state = self._state_by((site, EVERY_PROJECT) for site in old)
-            self._behind = state, now + BEHIND_FOR_S * (state > State.LEVEL)
-        late = ((n, p) for n, copy in index.partial.items() for p in copy.late)
-        return max(state, self._state_by(key for key in late if project in (None, key[1])))
+            keys = filter(self._offers.__contains__, ((site, EVERY_PROJECT) for site in old))
+            worst = max(keys, key=self._state_by, default=worst)
+            self._worst_offer, state = (worst, now + ROUND_S), self._state_by(worst)
+        late = ((n, p) for n, c in index.partial.items() for p in c.late if project in (None, p))
+        return max([state, *map(self._state_by, late)])
 
-    def _state_by(self, keys: Iterable[Key]) -> State:
-        now, state = self._now(), State.LEVEL
-        for key in filter(self._offers.__contains__, keys):
-            age_s = self._age_s(key)
-            if min(age_s, now - self._offers[key].first_at) > PATIENCE_S < self._owed_s(key):
-                return State.OUTDATED
-            if state is State.LEVEL and age_s > DOUBTED_S and self._owed_s(key):
-                state = State.BEHIND
-        return state
+    def _state_by(self, key: Key) -> State:
+        if key not in self._offers or (age_s := self._age_s(key)) <= DOUBTED_S:
+            return State.LEVEL
+        owed_s = self._owed_s(key)
+        if min(age_s, self._now() - self._offers[key].first_at) > PATIENCE_S < owed_s:
+            return State.OUTDATED
+        return State.BEHIND if owed_s else State.LEVEL
 
     def _is_away(self, asking_site: str) -> bool:
         """From when it hears no other site, until it has caught up with its peers.
