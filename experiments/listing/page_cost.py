@@ -14,7 +14,7 @@ from skerry.listing.access import check_query
 from skerry.listing.copies.index import Index
 from skerry.listing.copies.search import Searcher, Sought
 from skerry.listing.copies.shelf import rows_of
-from skerry.listing.copies.site_copy import SiteCopy, Update
+from skerry.listing.copies.site_copy import Update
 from skerry.listing.protocol import Codec
 from skerry.mapper import replace
 from skerry.runtime import real_runtime
@@ -30,7 +30,7 @@ def build(load: Load, index: Index) -> None:
         by_site[site].append(rows.pack(replace(load.booted(server), revision=number + 1)))
     longest_ms = 0.0
     for site, packed in by_site.items():
-        digest = SiteCopy(site).digest_after(tuple(packed), [])
+        digest = rows.digest_of(packed)
         began = time.thread_time()
         index.apply(Update(site, SERVERS, digest, 0, tuple(packed), b"", True))
         longest_ms = max(longest_ms, (time.thread_time() - began) * 1000)

@@ -3,7 +3,7 @@
 **Decision.** An index node, and a site's mirror, keep their rows in a table in C. The streams, the digests and the votes stay as they were, and there is still no numbered log.
 
 **Result.** With the traffic of 5,000 sites, a node takes 22 to 37% of a core where it took 38 to 70%. **The target of 20% is missed.** With a tenth of the sites cut it refused 66 of about 5,100 pages, where it refused 1,883.
-No fleet of 5,000 real sites has run with it.
+No fleet of 5,000 real sites has run with it. [On 2,000](two-thousand-sites.md), under a load that broke down, its loops were 23% busy.
 
 ## The problem
 
