@@ -112,6 +112,9 @@ class Files:
         assert disk is not None
         return Footprint(disk.size_gb, int(self.snapshot is not None))
 
+    def list_disks_once(self, _attached: set[str]) -> None:
+        """The model's guests have only a root disk."""
+
     def check_disks(self) -> None:
         self.machine.attempt("disk")
 
@@ -159,6 +162,9 @@ class Domains:
 
     def power(self, _host: str, server_id: str) -> Power | None:
         return self.powers.get(server_id, "stopped")
+
+    def disk_names(self, _host: str, _server_id: str) -> set[str]:
+        return set()
 
     def has_qemu(self, _host: str, server_id: str) -> bool:
         return self.powers.get(server_id) in ("running", "paused")

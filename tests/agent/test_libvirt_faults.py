@@ -152,6 +152,28 @@ def test_a_flavor_with_no_disk_holds_the_size_of_its_image(real_host, image_serv
     assert [found.shape.disk_gb for found in host.driver.guests("h")] == [6]
 
 
+def test_a_guest_is_known_to_have_a_flavor_with_no_disk_until_it_is_given_a_size(real_host):
+    host = real_host
+    guest = host.do(host.apply(host.new((1, 128, 0), power="stopped")), "migrate")
+    host.restart()
+    assert host.driver.sized_by_image("h") == [guest.server_id]
+    assert [found.shape.disk_gb for found in host.driver.guests("h")] == [1]
+    host.do(guest, "stop", shape=Shape(1, 128, 1))
+    host.restart()
+    assert host.driver.sized_by_image("h") == []
+
+
+def test_a_size_that_the_site_has_heard_is_kept_across_a_restart(real_host):
+    host = real_host
+    guest = host.apply(host.new((1, 128, 0), power="stopped"))
+    host.driver.keep_sizes("h", [guest.server_id])
+    assert host.driver.sized_by_image("h") == []
+    host.run(within(30, host.driver.watch()))  # The measured size is news, so it looks once.
+    host.restart()
+    assert host.driver.sized_by_image("h") == []
+    assert [found.shape.disk_gb for found in host.driver.guests("h")] == [1]
+
+
 def test_a_resize_needs_room_for_what_its_snapshot_keeps(real_host):
     host = real_host
     configure(host, cache_mb=40)

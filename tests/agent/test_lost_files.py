@@ -16,12 +16,15 @@ from tests.agent.test_libvirt_faults import configure, files_of
 pytestmark = pytest.mark.slow
 
 
-def test_a_lost_ephemeral_disk_is_not_taken_for_none(real_host, tmp_path):
+@pytest.mark.parametrize("is_from_last_release", [False, True])
+def test_a_lost_ephemeral_disk_is_not_taken_for_none(real_host, tmp_path, is_from_last_release):
     host = real_host
     host.blueprint = replace(host.blueprint, ephemeral_gb=1, swap_mb=16)
     guest = host.apply(host.new((1, 128, 3), power="stopped"))
     files = files_of(host, guest)
     files.ephemeral.replace(tmp_path / "lost")
+    if is_from_last_release:
+        (files.directory / "more-disks").unlink(missing_ok=True)
     host.restart()
     with pytest.raises(GuestFailure, match="ephemeral"):
         host.run(host.driver.check_disk("h", guest))

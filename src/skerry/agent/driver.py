@@ -3,6 +3,8 @@
 from collections.abc import AsyncGenerator, Iterable
 from typing import Protocol
 
+from msgspec.structs import replace
+
 from skerry.agent.serial_port import SerialPort
 from skerry.agent.volumes import VolumeDriver
 from skerry.compute.agents.protocol import Blueprint, Setup
@@ -35,6 +37,11 @@ def pins_lacked(layout: Layout, wanted: Guest, guests: Iterable[Guest]) -> str:
     return lacked and f"The guest does not fit on its host, which cannot give it {lacked}."
 
 
+def unsized(guest: Guest) -> Guest:
+    """As a flavor with no disk has it."""
+    return replace(guest, shape=replace(guest.shape, disk_gb=0))
+
+
 class Driver(Protocol):
     @property
     def hosts(self) -> list[HostSpec]: ...
@@ -57,6 +64,12 @@ class Driver(Protocol):
 
     def outlets(self) -> dict[str, str]:
         """The address that each router of its machine sends from, by that one's MAC address."""
+
+    def sized_by_image(self, host: str) -> list[str]:
+        """The servers whose last instruction gave no size for their disks."""
+
+    def keep_sizes(self, host: str, server_ids: list[str]) -> None:
+        """Their site has put their disks' sizes into their flavors, so they no longer lack one."""
 
     def allow_overcommit(self, ratios: Ratios) -> None: ...
 

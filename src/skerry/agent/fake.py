@@ -83,6 +83,12 @@ class FakeHypervisor:
     def outlets(self) -> dict[str, str]:
         return {}
 
+    def sized_by_image(self, host: str) -> list[str]:
+        return []
+
+    def keep_sizes(self, host: str, server_ids: list[str]) -> None:
+        """It measures none."""
+
     def used(self, host: str) -> Shape:
         return self._used[host]
 

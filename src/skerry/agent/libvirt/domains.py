@@ -139,6 +139,12 @@ class Domains:
         found = ElementTree.fromstring(domain.XMLDesc())
         return Shape(int(found.findtext("vcpu", "")), int(found.findtext("memory", "")) >> 10)
 
+    def disk_names(self, host: str, server_id: str) -> set[str]:
+        if (domain := self.own(host, server_id)) is None:
+            return set()
+        sources = ElementTree.fromstring(domain.XMLDesc()).findall("devices/disk/source")
+        return {Path(source.get("file", "")).name for source in sources}
+
     def has_qemu(self, host: str, server_id: str) -> bool:
         domain = self.own(host, server_id)
         return domain is not None and bool(domain.isActive())

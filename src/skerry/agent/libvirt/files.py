@@ -10,7 +10,7 @@ import json
 import math
 import os
 import shutil
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from pathlib import Path
 from tempfile import mkdtemp
 from typing import Any, NamedTuple
@@ -66,8 +66,13 @@ class GuestFiles:
         listed = self._listed_disks()
         return [d for d in (self.ephemeral, self._swap) if d.name in listed or d.exists()]
 
-    def _list_disks(self) -> None:
-        names = [d.name for d in (self.ephemeral, self._swap) if d.exists()]
+    def list_disks_once(self, attached: Collection[str]) -> None:
+        """Releases before 0.8.0 kept no list. `attached` names the files of its domain."""
+        if not self._listed_disks():
+            self._list_disks(attached)
+
+    def _list_disks(self, attached: Collection[str] = ()) -> None:
+        names = [d.name for d in (self.ephemeral, self._swap) if d.name in attached or d.exists()]
         if names != self._listed_disks():
             _draft_of(self._disk_list).write_text("\n".join(names))
             self._install(_draft_of(self._disk_list))

@@ -159,6 +159,11 @@ class LibvirtHypervisor:
         guest = self._files(key).read_record()
         if guest is None:
             return await self._remove(key)
+        try:
+            attached = await self._daemon.call(Domains.disk_names, *key)
+            await in_thread(self._files(key).list_disks_once, attached)
+        except GuestFailure as failure:
+            log.warning("cannot list the disks of %s: %s", key[1], failure)
         await self._records.take_over(key, guest)
         if self._settings.dedicated_cpus:
             await self._daemon.call(Domains.confine, key[0], guest)
@@ -213,6 +218,13 @@ class LibvirtHypervisor:
 
     def outlets(self) -> dict[str, str]:
         return self._ports.outlets
+
+    def sized_by_image(self, host: str) -> list[str]:
+        return sorted(key[1] for key in self._records.sized_by_image if key[0] == host)
+
+    def keep_sizes(self, host: str, server_ids: list[str]) -> None:
+        for server_id in server_ids:
+            self._records.keep_size((host, server_id))
 
     def allow_overcommit(self, ratios: Ratios) -> None:
         self._room.ratios = ratios
@@ -527,7 +539,9 @@ class LibvirtHypervisor:
             await self._finish_going_back(files, keeps_size=operation.disk != "undo_growth")
         if found and operation.keeps_power:
             await self._look(key)
-            return await self._records.store(key, replace(wanted, power=self._guests[key].power))
+            return await self._records.store_step(
+                key, replace(wanted, power=self._guests[key].power)
+            )
         if found and found.generation != wanted.generation and operation.stops:
             old_gb, new_gb = found.shape.disk_gb, wanted.shape.disk_gb
             true_gb = self._records.true_shapes.get(key, found.shape).disk_gb
@@ -568,12 +582,12 @@ class LibvirtHypervisor:
             if found or operation.disk == "fetch":
                 # A rebuild's old disk is gone, and what an arrival writes must outlive a kill.
                 self._guests[key] = replace(wanted, power="stopped")
-                await self._records.store(key, self._guests[key])
+                await self._records.store_step(key, self._guests[key])
                 await in_thread(files.tidy)
         elif not has_sound_image:
             await self._check_image_to_start(key, wanted)
         await self._power.set(key, wanted, files, partial(self._before_step_runs, key))
-        await self._records.store(key, wanted)
+        await self._records.store_step(key, wanted)
 
     async def _check_image_to_start(self, key: Key, guest: Guest) -> None:
         if guest.power != "stopped" and not await self._daemon.call(Domains.has_qemu, *key):
@@ -618,7 +632,7 @@ class LibvirtHypervisor:
             # Its disk has begun to go back, which cannot be undone, so the site must hear that.
             await self._power.cut(key)
             self._guests[key] = replace(failed, power="stopped")
-            await self._records.store(key, self._guests[key])
+            await self._records.store_step(key, self._guests[key])
 
     async def _clear_away(self, key: Key) -> None:
         """A failed launch frees its room, so it must not be reported while a domain may run."""
@@ -671,6 +685,9 @@ class LibvirtHypervisor:
             # First in memory, since a full disk is one reason why a guest pauses.
             self._guests[key], self._has_news = seen, True
             await self._records.write(key, seen)
+        if key in self._records.unwritten:
+            await self._records.write(key, seen)
+            self._records.unwritten.discard(key)
 
     async def _hold_room_for_snapshot(self, key: Key) -> None:
         self._room.hold_for_snapshot(key, (await in_thread(self._files(key).disk.stat)).st_size)

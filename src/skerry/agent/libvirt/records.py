@@ -10,7 +10,7 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
-from skerry.agent.driver import GuestFailure
+from skerry.agent.driver import GuestFailure, unsized
 from skerry.agent.libvirt.daemon import Daemon, in_thread
 from skerry.agent.libvirt.domains import Domains
 from skerry.agent.libvirt.files import GuestFiles
@@ -30,9 +30,15 @@ class Records:
         self.guests: dict[Key, Guest] = {}
         # The true size of each guest that an interrupted step has left unlike its record.
         self.true_shapes: dict[Key, Shape] = {}
+        # Those whose records give no size for their disks, as their last instructions gave none.
+        self.sized_by_image: set[Key] = set()
+        # Those that have left that set since their records were written.
+        self.unwritten: set[Key] = set()
         self.snapshot_bytes: dict[Key, int] = {}
 
     async def take_over(self, key: Key, guest: Guest) -> None:
+        if not guest.shape.disk_gb:
+            self.sized_by_image.add(key)
         measured = await self._measured(key, guest)
         # A resize that a kill interrupted comes again, and must find the size that it began with.
         self.guests[key] = guest if self.snapshot_bytes.get(key) else measured
@@ -41,10 +47,25 @@ class Records:
     def forget(self, key: Key) -> None:
         self.guests.pop(key, None)
         self.true_shapes.pop(key, None)
+        self.sized_by_image.discard(key)
+        self.unwritten.discard(key)
         self.snapshot_bytes.pop(key, None)
 
+    def keep_size(self, key: Key) -> None:
+        if key in self.sized_by_image:
+            self.sized_by_image.remove(key)
+            self.unwritten.add(key)
+
     async def write(self, key: Key, guest: Guest) -> None:
-        await in_thread(self._files(key).write_record, guest)
+        stored = unsized(guest) if key in self.sized_by_image else guest
+        await in_thread(self._files(key).write_record, stored)
+
+    async def store_step(self, key: Key, wanted: Guest) -> None:
+        if wanted.shape.disk_gb:
+            self.sized_by_image.discard(key)
+        else:
+            self.sized_by_image.add(key)
+        await self.store(key, wanted)
 
     async def store(self, key: Key, guest: Guest) -> None:
         measured = await self._measured(key, guest)

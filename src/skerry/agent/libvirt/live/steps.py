@@ -102,7 +102,7 @@ class LiveSteps:
             await self._note(key, replace(wanted, power="paused"))
         await self._power.set(key, wanted, self._files(key), before_running)
         await self._ports.announce(key[1])
-        await self._records.store(key, wanted)
+        await self._records.store_step(key, wanted)
 
     async def _stay(self, key: Key, wanted: Guest, before_running: Callable[[], None]) -> None:
         """A guest that has stopped by itself meanwhile stays off."""
@@ -114,4 +114,4 @@ class LiveSteps:
         power = await self._daemon.call(Domains.power, *key) or found.power
         if power == "paused" and await self._daemon.call(qemu.release, key):
             power = "running"
-        await self._records.store(key, replace(wanted, power=power))
+        await self._records.store_step(key, replace(wanted, power=power))
