@@ -221,3 +221,21 @@ def test_a_volume_that_is_detached_from_two_dead_hosts_needs_only_one_of_them(ra
     rack.world.run_for(5)
     rack.cinder.attach(rack.id, rack.site.tenant.boot()).expect(200)
     assert rack.writes_after(10)
+
+
+def test_a_drain_waits_for_copies_to_leave_and_fails_for_a_last_one_that_cannot(rack):
+    site, (_, second) = rack.site, rack.volume.current
+
+    def outcome(host):
+        return site.run(site.hosts.outcome(None, site.host(host), ()))
+
+    site.run(site.hosts.drain(None, site.host(second)))
+    assert list(outcome(second).waiting) == [rack.id]
+    rack.writes_after(10)
+    assert second not in rack.volume.current
+    assert not (outcome(second).waiting or outcome(second).failed)
+    first, last = rack.volume.current
+    site.change(first, disabled=True)
+    assert not (outcome(first).waiting or outcome(first).failed)
+    site.change(last, disabled=True)
+    assert list(outcome(last).failed) == [rack.id]

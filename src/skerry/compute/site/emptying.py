@@ -6,6 +6,7 @@ from functools import partial
 import msgspec
 
 from skerry.compute import claims
+from skerry.compute.attachments.volumes import copies
 from skerry.compute.orders import Emptied, Outcome
 from skerry.compute.server_groups import groups
 from skerry.compute.servers import history
@@ -18,7 +19,7 @@ from skerry.compute.steps.books import Books
 from skerry.compute.steps.evacuate import rescue
 from skerry.compute.steps.stage import is_awaited
 from skerry.mapper import Reader, Transaction
-from skerry.models.hosts import Claim, Stranded
+from skerry.models.hosts import Claim, Host, Stranded
 from skerry.models.servers import PastAction, Server
 from skerry.runtime.errors import Conflict, NoCapacity, Unavailable
 
@@ -132,6 +133,9 @@ def outcome(reader: Reader, host: str, server_ids: tuple[str, ...]) -> Outcome:
             failed[server.id] = still_on(host)
         elif not is_up or server.status == "ERROR":
             failed[server.id] = f"It is at {state}."
+    if (record := reader.get(Host, host)) and record.disabled and record.up and not record.fenced:
+        moving, stuck = copies.left_on(reader, host)
+        waiting, failed = waiting | moving, failed | stuck
     return Outcome(waiting, failed)
 
 

@@ -79,7 +79,7 @@ class _Job:
         self._failed = {each: self._failed.get(each, cause) for each, cause in failed.items()}
         if waiting:
             server_id, step = min(waiting.items())
-            count = f"{len(waiting)} of {len(sent.moving)}"
+            count = f"{len(waiting)} of {len({*sent.moving, *waiting})}"
             return f"{count} are on their way, and {server_id} is at {step}."
         if sent.busy:
             return f"{len(sent.busy)} must first end another step, such as {sent.busy[0]}."

@@ -125,6 +125,22 @@ def forget_host(tx: Transaction, name: str) -> None:
         tx.delete(claim)
 
 
+def left_on(reader: Reader, name: str) -> tuple[dict[str, str], dict[str, str]]:
+    """By volume, what a drain of that host waits for, and why it has failed.
+
+    A copy that no host can take may stay, if the volume has another on a host in service.
+    """
+    waiting, failed, free = {}, {}, Room(reader).free
+    for claim in reader.query(VolumeClaim).where(host=name):
+        if (volume := reader.get(Volume, claim.volume_id)) and name in volume.current:
+            takers = (n for n, gb in free.items() if gb >= volume.size_gb or n in volume.holders)
+            if not volume.fault and any(each not in volume.current for each in takers):
+                waiting[volume.id] = f"the move of that volume's copy from {name}"
+            elif free.keys().isdisjoint(volume.current):
+                failed[volume.id] = f"This volume's copy on {name} is needed, and cannot leave."
+    return waiting, failed
+
+
 def address_of(reader: Reader, name: str) -> str | None:
     machine = claims.host_named(reader, name).hypervisor
     return machine.address if machine else None
