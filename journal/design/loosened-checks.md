@@ -254,8 +254,7 @@ and a deleted port that a list shows as `UNKNOWN` while it names a silent site. 
 
 ## Guests that move with a volume
 
-The guest of `tests/lab/test_live_migration.py`'s fault tests now counts on a volume too, and goes on from the lower count. Two tests went with the agent's record of flavors that had no disk. A second reader found both as strict.
-One case of `test_a_lost_ephemeral_disk_is_not_taken_for_none` went with the code that listed the disks of a guest from before 0.8.0, which 0.8.0 has done at its first start. The sixth reading accepted that.
+The guest of `tests/lab/test_live_migration.py`'s fault tests now counts on a volume too, and goes on from the lower count. A second reader found that as strict.
 
 ## The scale check's cap on an index node's lines
 
