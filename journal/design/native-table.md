@@ -22,6 +22,7 @@ Each seed ran `--sites 5000 --periods 3 --faults` for both builds, side by side 
 | 8203 | 46-54; 28-32 | 70-85; 37-39 | 77; 36 | 14; 66 | 101; 38 |
 | 8204 | 57-70; 30-37 | 82-88; 49-50 | 79; 40 | 180; 0 | 46; 26 |
 
+The last build ran alone on seed 8204: 27% with no fault, 39 to 42% in the cut and 37% at the heal, with nothing refused in those, and a rebuild of 23 s.
 No poll lost a change. A node takes about 1,150 MB, where it took 1,250. A server's life costs the fleet 58,700 bytecodes, under a ceiling that was 64,700.
 
 ## Each change
