@@ -61,3 +61,7 @@ A site's record is homed by its name, and its number is a claimed name. So one o
 
 A node that was catching up with the regions read every log's position 50 times a second. We estimate that at a tenth of a core among 250 regions, on each of 11,000 starting nodes.
 It now looks again when its copy has changed, or after 0.25 s. As 250 simulated sites started, those looks fell from 13,787 to 1,871, and the start took no longer.
+
+## The size
+
+`directory/` and `identity/` have 10,214 lines, and were to end below 0.8.0's 10,056. We found no replaced mechanism that could go: what is left of each serves an upgrade from 0.8.0, an old backup or a promise.

@@ -55,9 +55,15 @@ From about 35 s into the load, traffic fell by a quarter, and site nodes' work f
 
 **The cause is not known.** No node was short of CPU, so we suspect the load. Each of its 30 processes opens connections to up to 3,900 nodes as calls need them, and opens more when it runs late. A fault of the product is not ruled out.
 
+Near the end, three of the load's machines were seen from outside at 99 to 101% of their memory and 85 to 98% of their CPU, so that process was probably killed for its memory.
+On loopback, an idle connection costs the load's client 55 kB, and its handshake 4 ms (1,500 connections, one run). One to each node is then 15 s of CPU for each process, against 20 s of warm-up, but only 0.2 GB.
+So handshakes could have made it late, and the memory must have gone to what piled up afterwards. We did not reproduce that.
+
 Those logs were in the results' folder, and too large to fetch. The budget ended before a second try, so they are lost.
 
 ## Before the next run
+
+None of this is built.
 
 - Open a connection to each node before the load begins, and give it more processes.
 - Have each part save its timed figures before the faults and the last check, and keep its log apart.
