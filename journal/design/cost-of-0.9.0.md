@@ -27,6 +27,20 @@ Each table has three runs of each build, in turn, on an AMD EPYC machine of 32 c
 
 We did not trace the run with 26.5, and did not run the Python floor beside these.
 
+## A hundred sites
+
+`004bdc57` ran `skerry bench --seconds 20 --warmup 10 --fullness 0.25 --seed 73709` on all 32 cores, with 1% loss. **0.8.0 has no figures,** as our limit of 115 s ended each of its runs.
+
+| | Now | Target |
+|---|---|---|
+| Launch p50, ms | 11.7; 48.4; 181 | |
+| Launch p99, ms | **233; 2,299; 973** | 100 |
+| Cores | 21.1; 20.7; 21.9 | |
+| Seconds that the cores waited for their host | 18; 44; 46 | |
+
+No answer was wrong, and the second run refused some 270 calls. [An earlier build](time-at-full-size.md) gave 84 to 143 ms on as many cores, with another seed and set-up. **We did not find the cause, and it may be a regression.**
+Suspects are the short warm-up, in which nodes may still be dialling, and 300 processes that move onto [huge pages](huge-pages.md) at once. Run it again with the usual warm-up, against the commit before that change.
+
 ## Overload
 
 `a95a6d38` met [the loads of the door's first trial](one-door.md), side by side on separate cores. The cores waited 21 s for their host in 0.8.0's first run, and under 2 s in the others.
