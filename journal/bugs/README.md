@@ -54,6 +54,8 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A disabled project was listed as enabled](disabled-project-listed-as-enabled.md)
 - [A down host's server showed its power](down-hosts-server-showed-its-power.md)
 - [A follower that is left alone lacks its own last write](lone-follower-lacks-its-last-write.md)
+- [A lost region can take just over half of a pooled project's spare](lost-region-takes-over-half.md)
+- [With slow disks, a read shows no power for a running guest](slow-disks-hide-a-live-power.md)
 - [A hub of one spent rights that it had paid away](lone-hub-spent-what-it-had-paid.md)
 - [A hub of one went on without writes that its parent had](hub-asked-too-few-for-its-log.md)
 - [A restore took the wrong end of a live migration](restore-took-the-wrong-end-of-a-live-move.md)

@@ -38,8 +38,17 @@ We did not trace the run with 26.5, and did not run the Python floor beside thes
 | Cores | 21.1; 20.7; 21.9 | |
 | Seconds that the cores waited for their host | 18; 44; 46 | |
 
-No answer was wrong, and the second run refused some 270 calls. [An earlier build](time-at-full-size.md) gave 84 to 143 ms on as many cores, with another seed and set-up. **We did not find the cause, and it may be a regression.**
-Suspects are the short warm-up, in which nodes may still be dialling, and 300 processes that move onto [huge pages](huge-pages.md) at once. Run it again with the usual warm-up, against the commit before that change.
+No answer was wrong, and the second run refused some 270 calls. [An earlier build](time-at-full-size.md) gave 84 to 143 ms on as many cores, with another seed and set-up.
+It did not recur with the usual warm-up and fullness. `e9d0d46a` ran `skerry bench --seconds 30 --seed 80417` on 100 sites, in turn with the same code without [huge pages](huge-pages.md). No answer was wrong.
+
+| | Without huge pages | As built |
+|---|---|---|
+| Launch p50, ms | none; 11.8; 6.6 | 5.6; 5.7; 8.2 |
+| Launch p99, ms | none; 180; 77 | **61; 60; 102** |
+| Cores | none; 20.4; 20.7 | 18.8; 19.0; 20.2 |
+| Seconds that the cores waited for their host | 684; 62; 5 | 24; 5; 21 |
+
+The first run had not ended after 200 s. So huge pages are not the cause, and the short warm-up stays the suspect. In the runs as built, 75 to 89% of the slowest 1%'s time is the wait for rights.
 
 ## Overload
 

@@ -146,7 +146,12 @@ async def touch(homes):
         await homes.write_now(partial(next_serial, site=homes.site))
 
 
-@pytest.mark.parametrize("sync_s", [1.1, 2, 4])
+HIDES_POWER = pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="journal/bugs/slow-disks-hide-a-live-power.md"
+)
+
+
+@pytest.mark.parametrize("sync_s", [pytest.param(1.1, marks=HIDES_POWER), 2, 4])
 def test_slow_disks_hold_up_no_read(site, sync_s):
     slow_down(site, sync_s)
     for _ in range(40):

@@ -3,10 +3,7 @@
 import pytest
 
 from skerry.agent.libvirt.config_drive import config_drive
-from skerry.compute import attachments
-from skerry.compute.agents.protocol import Blueprint
-from skerry.compute.attachments.interface import SiteFacts
-from skerry.compute.site.settings import settings_of
+from skerry.compute.agents.protocol import BLUEPRINT
 from skerry.models.hosts import Claim
 from skerry.models.servers import Server
 from skerry.runtime.errors import Invalid
@@ -34,12 +31,12 @@ def test_wrong_ones_are_refused(fleet, servers):
 
 def test_a_guest_finds_them_on_its_config_drive(fleet, neutron):
     (site := Site(fleet, FAR)).configure(name_servers=SERVERS)
-    facts = SiteFacts(fleet.groups[FAR].number, settings_of(site.store, FAR))
-    for networks in ({"networks": "auto"}, on(neutron.port(neutron.named("network", FAR)))):
-        server = site.store.get(Server, fleet.tenant.boot(site=FAR, **networks))
-        blueprint = Blueprint(name="vm", site=FAR, network="", gateway="")
-        for kind in attachments.KINDS:
-            blueprint = kind.describe(site.store, facts, server, blueprint)
+    asked = {"networks": "auto"}, on(neutron.port(neutron.named("network", FAR)))
+    for server in [site.store.get(Server, fleet.tenant.boot(site=FAR, **each)) for each in asked]:
+        call = site.agent.program._rpc.call_group(
+            FAR, BLUEPRINT, (server.host, server.id, False), 5
+        )
+        blueprint = site.agent.run(call)
         guest = site.store.get(Claim, server.host, server.id).guest
         drive = config_drive(guest, blueprint, None, has_nic=True)
         assert all(f'{{"type": "dns", "address": "{each}"}}'.encode() in drive for each in SERVERS)

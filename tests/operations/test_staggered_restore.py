@@ -113,6 +113,8 @@ def test_a_replica_that_restores_after_the_others_were_vouched_for_catches_up(
     def go_on_without_it():
         desk.lab.pause(LATE)
         desk.run("group", "vouch", SITE, "--yes")
+        # The site first replays its archive, and a change that overlaps that may get 504.
+        eventually(lambda: tenant.show(FIRST, server).status == 200)
         rename(tenant, server, "new").expect(200)
         desk.lab.resume(LATE)
 

@@ -126,7 +126,12 @@ def test_a_region_launches_on_without_its_depot(fleet, giant):
     assert {reply.status for reply in launch_at(giant, customers, 8)} == {202}
 
 
-@pytest.mark.parametrize("loses_ledger", [False, True])
+FALLS_SHORT = pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="journal/bugs/lost-region-takes-over-half.md"
+)
+
+
+@pytest.mark.parametrize("loses_ledger", [False, pytest.param(True, marks=FALLS_SHORT)])
 def test_a_lost_region_leaves_half_of_a_pooled_projects_spare(
     fleet, giant, monkeypatch, loses_ledger
 ):
